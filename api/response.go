@@ -26,11 +26,17 @@ const (
 // maxReceiptResponse has room for the largest receipt or proof of absence.
 const maxReceiptResponse = 64 << 10
 
+// maxPartResponse has room for the largest part of a manifest. A member asks each gateway for up to 16 at once.
+const maxPartResponse = 16 << 10
+
 // responseLimit returns the most bytes that a client takes in answer to a procedure. A process
 // may have thousands of trades in flight, and a liar could hold back the last byte of each answer.
 func responseLimit(procedure string) int {
-	if procedure == GatewayServiceSubmitProcedure || procedure == GatewayServiceLookupProcedure {
+	switch procedure {
+	case GatewayServiceSubmitProcedure, GatewayServiceLookupProcedure:
 		return maxReceiptResponse
+	case GatewayServiceManifestPartProcedure:
+		return maxPartResponse
 	}
 	return MaxResponse
 }

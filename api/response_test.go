@@ -100,25 +100,40 @@ func TestAClientKeepsNoUnknownFields(t *testing.T) {
 // can also choose Connect for its client, so the bound must hold both ways.
 func TestAnAnswerToATradeIsNoLargerThanAReceipt(t *testing.T) {
 	for size, want := range map[int]code.Code{ledger.MaxReceiptBytes: "", 1 << 20: code.Unavailable} {
-		key, body := sign.NewKey(), protowire.AppendBytes([]byte{0x0a}, make([]byte, size))
-		liar := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", "application/proto")
-			w.Write(body)
-		}))
-		liar.TLS, liar.EnableHTTP2 = pin.Server(key), true
-		if !overHTTP {
-			liar.TLS.NextProtos = []string{frames.Protocol}
-			liar.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){frames.Protocol: answerInFrames(body)}
-		}
-		liar.StartTLS()
-		client := NewClient(Audience{Gateway: key.Public()}, liar.Listener.Addr().String())
+		client := answeringWith(t, size)
 		if _, err := client.Submit(t.Context(), nil, nil); code.Of(err) != want {
 			t.Errorf("a receipt of %d bytes: %v", size, err)
 		}
 		if _, err := client.Lookup(t.Context(), nil, new(LookupRequest)); code.Of(err) != want {
 			t.Errorf("a look-up's answer of %d bytes: %v", size, err)
 		}
-		client.Close()
-		liar.Close()
 	}
+}
+
+// A part of 64 seats' largest batch takes under 11 KB.
+func TestAPartOfAManifestIsNoLargerThanAPiece(t *testing.T) {
+	for size, want := range map[int]code.Code{12_000: "", 17_000: code.Unavailable} {
+		if _, err := answeringWith(t, size).ManifestPart(t.Context(), nil, new(ManifestPartRequest)); code.Of(err) != want {
+			t.Errorf("a part of %d bytes: %v", size, err)
+		}
+	}
+}
+
+// answeringWith returns the client of a gateway that answers every call with so many bytes in the first field.
+func answeringWith(t *testing.T, size int) *Client {
+	key, body := sign.NewKey(), protowire.AppendBytes([]byte{0x0a}, make([]byte, size))
+	liar := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/proto")
+		w.Write(body)
+	}))
+	liar.TLS, liar.EnableHTTP2 = pin.Server(key), true
+	if !overHTTP {
+		liar.TLS.NextProtos = []string{frames.Protocol}
+		liar.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){frames.Protocol: answerInFrames(body)}
+	}
+	liar.StartTLS()
+	client := NewClient(Audience{Gateway: key.Public()}, liar.Listener.Addr().String())
+	t.Cleanup(liar.Close)
+	t.Cleanup(client.Close)
+	return client
 }

@@ -25,7 +25,8 @@ func (p *play) marketScenes() []scene {
 		}},
 		{"changing-rosters", p.changingRosters},
 		{"anchor-beside-a-dead-third", p.anchorBesideADeadThird},
-		{"burst-beside-a-dead-third", p.burstBesideADeadThird},
+		{"kill-the-agent", p.killTheAgent},
+		{"overload", p.overload},
 	}
 }
 
@@ -191,24 +192,4 @@ func (p *play) anchorBesideADeadThird() {
 	}
 	p.record.end(e, nil)
 	b.undo()
-}
-
-// burstBesideADeadThird has every controller begin 40 trades at one moment, while f pools and all gateways but one are down.
-func (p *play) burstBesideADeadThird() {
-	b := p.killing(slices.Concat(p.pools(p.f()), p.gateways[1:]))
-	e := p.aim(b, "", nil)
-	var burst sync.WaitGroup
-	for range 40 * len(p.load.honest) {
-		burst.Go(p.load.trade)
-	}
-	over, cancel := context.WithCancel(context.Background())
-	go func() {
-		burst.Wait()
-		cancel()
-	}()
-	p.record.saw("burst", "P20 P49", unless(await(2*time.Minute, func() bool { return over.Err() != nil }), "%d trades are unsaved", p.load.unsaved.Load()))
-	p.requireSaving("P49")
-	p.record.end(e, nil)
-	b.undo()
-	p.load.running.Go(burst.Wait)
 }
