@@ -56,7 +56,7 @@ func (p *play) wipeUntilBack(dealers []process) {
 		return !slices.ContainsFunc(d.logged(offsets[d.Name], "voting"), func(l logLine) bool { return l.Epoch == before.Epoch })
 	}
 	returned := await(3*time.Minute, func() bool { return !slices.ContainsFunc(dealers, waits) })
-	p.record.saw("return", "B15 P29", unless(returned, "%s did not vote again in their epoch", names(where(dealers, waits))))
+	p.record.saw("return", "B15 P29 P51", unless(returned, "%s did not vote again in their epoch", names(where(dealers, waits))))
 	p.record.end(e, nil)
 
 	for _, n := range b.victims {
@@ -106,7 +106,7 @@ func (p *play) readFromReturned(bringBack func()) {
 	p.returns = nil // or recover would call a round
 	returned := p.recover() && witness.sitting().Epoch == before
 	p.returns = looks
-	p.record.saw("return", "B15 P29", unless(returned, "%s were not ready again in their epoch", names(p.pools(p.f()))))
+	p.record.saw("return", "B15 P29 P51", unless(returned, "%s were not ready again in their epoch", names(p.pools(p.f()))))
 	sitting := where(p.list(), func(n process) bool { return n.Role == "dealer" })
 	p.few(p.leaving(without(sitting, without(sitting, p.pools(p.f()+1))), nil), "")
 }
