@@ -81,6 +81,7 @@ func (c *cluster) dealerOf(seat int) devnet.Process {
 // authority has replaced. No registry lists that one, but nothing can be rebuilt without it.
 func TestAReplacedDealerIsAskedForItsColumn(t *testing.T) {
 	c := newCluster(t, 4, 8)
+	c.spareBytes = 1 // or the other holder would supply the column alone
 	const replacedSeat, liarSeat, missedSeat = 1, 2, 3
 	var closed atomic.Bool
 	c.network = func(p devnet.Process, n peer.Network) peer.Network {

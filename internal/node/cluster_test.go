@@ -42,6 +42,8 @@ type cluster struct {
 	fs      func(devnet.Process) disk.FS
 	keyFS   disk.FS // nil for the real one
 	network func(devnet.Process, peer.Network) peer.Network
+
+	spareBytes int64 // each node's cap on spare columns, or 0 for the default
 }
 
 type savedTrade struct {
@@ -148,7 +150,7 @@ func (c *cluster) start(processes ...devnet.Process) {
 		ctx, cancel := context.WithCancel(c.ctx)
 		done := make(chan error, 1)
 		network, settings := c.network(p, links), c.nodeConfig(p)
-		settings.Network, settings.Log = network, log
+		settings.Network, settings.Log, settings.SpareBytes = network, log, c.spareBytes
 		go func() {
 			defer close(done)
 			defer links.Close()

@@ -35,6 +35,7 @@ var quarry = []bug{
 		{"internal/node/repair.go", "last := bf.outgoing(v); last != nil", "last := bf.outgoing(v); false"},
 		{"internal/node/repair.go", "seat, found := v.Committee.SeatOf(key)", "seat, found := 0, false"},
 		{"internal/node/repair.go", "LastResort: v.unlisted, ", ""},
+		{"internal/node/spares.go", "if len(spares) == 0 {", "if true {"}, // or any other acknowledger supplies the column
 	}, []string{"first block", "trade", "settlement"}},
 }
 
