@@ -45,6 +45,14 @@ func (sv *server) serveCommittee(ctx context.Context, from peer.Caller, asked *r
 	return data, nil
 }
 
+func (sv *server) serveCommitteePiece(ctx context.Context, from peer.Caller, r *remote.PieceRequest) ([]byte, error) {
+	data, err := sv.serveCommittee(ctx, from, &r.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.CommitteePiece(data, r.Held)
+}
+
 // serveComing returns the hint of the next committee, if a notice runs.
 func (sv *server) serveComing(ctx context.Context, _ peer.Caller, seen *remote.Height) ([]byte, error) {
 	await(ctx, &sv.changed, blockWait, func() bool { return sv.now().Tip.Height >= uint64(*seen) })

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -43,32 +42,28 @@ func (so *sources) admit(p peer.Party) peer.Standing {
 // That one is proven from genesis, and one honest node outweighs any number that prove an older one.
 // The chain key is proof enough here, because the node checks every block that it fetches from them.
 func (so *sources) lookOut() {
-	seeds, proven := remote.Seeds(so.Network, so.Seeds), ledger.NewHintVerifier(so.Genesis)
+	seeds, proven := remote.Seeds(so.Network, so.Seeds), &follow.Gatherer{Verifier: ledger.NewHintVerifier(so.Genesis)}
 	for {
 		v := so.now()
 		so.lookout.mu.Lock()
 		look := so.lookout.Step(time.Now(), v.Tip.Height, time.UnixMilli(int64(v.Tip.TimeMs)), v.nodes)
-		prover, claimed := so.lookout.Prover(max(v.Committee.Epoch, proven.Latest().Epoch), v.nodes)
-		asking := so.ctx
-		if claimed {
-			asking = peer.WithMaxReply(asking, so.lookout.MaxProof(len(wire.Marshal(v.Committee))))
-		}
+		prover, claimed := so.lookout.Prover(max(v.Committee.Epoch, proven.Verifier.Latest().Epoch), v.nodes)
 		so.lookout.mu.Unlock()
 		caughtUp := so.caughtUp.Load()
 		if caughtUp && !look.Stale && so.ahead.Swap(nil) != nil { // what was proven on the way is of no more use
-			proven = ledger.NewHintVerifier(so.Genesis)
+			proven = &follow.Gatherer{Verifier: ledger.NewHintVerifier(so.Genesis)}
 		}
-		verifier := proven
+		gatherer, verifier := proven, proven.Verifier
 		if look.Seeds || !caughtUp {
 			for _, seed := range seeds {
-				so.running.Go(func() { so.learnLatest(so.ctx, seed, verifier) })
+				so.running.Go(func() { so.learnLatest(seed, verifier) })
 			}
 		}
 		for _, other := range look.Nodes {
 			so.running.Go(func() { so.askIfAhead(other) })
 		}
 		if claimed {
-			so.running.Go(func() { so.learnLatest(asking, remote.At(so.Network, prover), verifier) })
+			so.running.Go(func() { so.gather(prover, gatherer) })
 		}
 		so.turnToLatest(verifier)
 		if !follow.Sleep(so.ctx, catchup.LookEvery) {
@@ -92,9 +87,23 @@ func (so *sources) askIfAhead(other committee.Node) {
 	so.lookout.Claimed(other.Key, s.Epoch)
 }
 
-// learnLatest has one node prove who sits now.
-func (so *sources) learnLatest(ctx context.Context, from remote.Node, proven *ledger.Verifier) {
-	if _, err := follow.Latest(ctx, from, proven); err != nil {
+// gather has a node that may well lie prove who sits now, in pieces.
+func (so *sources) gather(prover committee.Node, g *follow.Gatherer) {
+	more, err := g.Gather(so.ctx, remote.At(so.Network, prover), catchup.ProofPieces)
+	if err != nil {
+		so.Log.Debug("a node proves no later committee", "node", prover.Name, "error", err)
+	}
+	if more {
+		so.lookout.mu.Lock()
+		so.lookout.Unfinished(prover)
+		so.lookout.mu.Unlock()
+	}
+	so.turnToLatest(g.Verifier)
+}
+
+// learnLatest has a seed prove who sits now.
+func (so *sources) learnLatest(from remote.Node, proven *ledger.Verifier) {
+	if _, err := follow.Latest(so.ctx, from, proven); err != nil {
 		so.Log.Debug("a node proves no later committee", "node", from.Name, "error", err)
 	}
 	so.turnToLatest(proven)

@@ -1,8 +1,11 @@
 # 104. Lying callers can flood the narrow link of a node with a stale tip
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent review of the fix of [bug 4](04-forsaken-winner.md).
+
+**Third fix.** A prover now sends its committee in pieces that each prove themselves, three in a step, and a false one ends its turn. Liars can then add 55 KB/s while blocks come in and 90 KB/s otherwise, whatever the nodes' names.
+`TestLyingCallersAddLittleToTheWindow` passes with its limit unchanged, and `TestALargeCommitteeIsGatheredFromLiarsPieces` has long names. [The journal](../pieces-of-a-flat-digest.md) has the design. The rest of this page is from before that.
 
 **Second fix.** While blocks come in, a node takes 28 KiB more than the size of its own committee for a proof, and the full size once in 16 questions. Liars can then add 57 KB/s with names of ordinary length. While no blocks come in it is still 170 KB/s. `TestLyingCallersAddLittleToTheWindow` passes with ordinary names, and is still expected to fail with the longest. That case needs a committee in pieces, which was not built. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
 

@@ -231,7 +231,7 @@ func TestLyingCallersCannotFillANarrowLinkWithJunk(t *testing.T) {
 					}
 					var s remote.StatusReply
 					switch {
-					case m == remote.Committee, m == remote.Status && padded:
+					case m == remote.Committee, m == remote.CommitteePiece, m == remote.Status && padded:
 						lies++
 						return make([]byte, m.MaxReply)
 					case m == remote.Status && wire.Unmarshal(truth, &s) == nil:
@@ -243,7 +243,7 @@ func TestLyingCallersCannotFillANarrowLinkWithJunk(t *testing.T) {
 				received := func(m peer.Method, bytes int) {
 					mu.Lock()
 					defer mu.Unlock()
-					if p == victim && (m == remote.Status || m == remote.Committee) {
+					if p == victim && (m == remote.Status || m == remote.Committee || m == remote.CommitteePiece) {
 						bytesInSecond[time.Now().Unix()] += bytes
 					}
 				}

@@ -76,8 +76,7 @@
 //     they left, they can add under a second to each wait until one honest dealer of that epoch, or of one that the
 //     node then reaches, is prompt.
 //   - The questions that look for a later committee are outside the window, so lying callers can make a node with a
-//     stale tip take in 170 KB/s while no blocks come in. While they do, it takes 28 KiB more than the size of its
-//     own committee for 15 proofs in 16, which makes 57 KB/s (bug 104).
+//     stale tip take in 90 KB/s while no blocks come in, and 55 KB/s while they do.
 //   - The window allows 32 MiB a round trip. That is enough to rebuild every column at the peak with round trips of
 //     250 ms.
 //   - On a short link, a pool mate that lies by answering only just in time can hold the copying of columns to a

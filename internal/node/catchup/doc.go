@@ -67,7 +67,8 @@
 //     a second, or one while blocks are coming in.
 //
 // An answer leaves out the list of stuck batches, and may take 5 KiB. Each second, one of the nodes that claim a
-// later epoch is asked to prove its committee from genesis, and it is drawn among the newest claims. The asker then
+// later epoch is asked to prove its committee from genesis, and it is drawn among the newest claims. It may send three
+// pieces of 16 KiB, each checked before the next, and has a second step if all were true. The asker then
 // fetches from the dealers of the latest committee that was proven, until it has caught up and its tip is fresh.
 // Beside 557 liars that all call it and claim a later epoch, a winner asks an honest dealer for its proof after 18
 // s on average. A standby that nobody calls takes 3 minutes on average among as many.

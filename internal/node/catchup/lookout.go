@@ -23,10 +23,11 @@ const (
 	// callersAtOnce is how many callers are asked in one step that follows no new block. Otherwise
 	// one is, because a node that is catching up needs its link for that.
 	callersAtOnce = 8
-	// While blocks come in, a proof may be proofSlack larger than the node's own committee, which is over twice what
-	// its seals take. One in fullProofEvery may have any size, in case the nodes' names have grown much longer since.
-	proofSlack     = 28 << 10
-	fullProofEvery = 16
+
+	// ProofPieces is how many pieces the prover of one step may send: its proof, and a committee with names of ordinary length.
+	ProofPieces = 3
+	// MaxProof is their bytes.
+	MaxProof = ProofPieces * ledger.MaxCommitteePiece
 
 	// MaxStatus bounds the answer of a node that a [Lookout] names. It holds any brief status.
 	MaxStatus = 5 << 10
@@ -40,7 +41,7 @@ const (
 // dealers that way. But they call it if it has a seat among them, under keys that it does not know yet. So it
 // also asks each node in whose name a stranger has called.
 //
-// A proof is large, and a liar can send junk for one. So of those that claim a later committee, one in each step is asked for it.
+// A proof is large, and a liar can send junk for one. So of those that claim a later committee, one in each step is asked for a few pieces of it.
 //
 // A Lookout is not safe for concurrent use.
 type Lookout struct {
@@ -54,9 +55,10 @@ type Lookout struct {
 	callers map[sign.PublicKey]bool // since the last step
 	asked   map[sign.PublicKey]time.Time
 
-	fetching bool // the last step followed a new block
-	steps    uint64
-	claims   map[sign.PublicKey]claim // that are yet to be put to the proof
+	unfinished *committee.Node
+	resumed    sign.PublicKey // the last prover that was given a second step
+	steps      uint64
+	claims     map[sign.PublicKey]claim // that are yet to be put to the proof
 }
 
 // A claim is a node's word that the committee of an epoch sits.
@@ -87,6 +89,10 @@ func (l *Lookout) Claimed(id sign.PublicKey, epoch uint64) { l.claims[id] = clai
 //
 // It draws among the newest claims. Liars could always be the first to answer, and could pile up claims beforehand.
 func (l *Lookout) Prover(known uint64, nodes []committee.Node) (prover committee.Node, found bool) {
+	if l.unfinished != nil {
+		prover, l.unfinished, l.resumed = *l.unfinished, nil, l.unfinished.Key
+		return prover, true
+	}
 	maps.DeleteFunc(l.claims, func(_ sign.PublicKey, c claim) bool { return c.epoch <= known })
 	if len(l.claims) == 0 {
 		return prover, false
@@ -100,12 +106,11 @@ func (l *Lookout) Prover(known uint64, nodes []committee.Node) (prover committee
 	return prover, found
 }
 
-// MaxProof returns how many bytes the Prover of this step may send, given the size of the node's own encoded committee.
-func (l *Lookout) MaxProof(committeeBytes int) int {
-	if !l.fetching || l.steps%fullProofEvery == 0 {
-		return ledger.MaxProvenCommittee
+// Unfinished notes that a prover's pieces were all true, and that more are needed. It is asked again in the next step, once.
+func (l *Lookout) Unfinished(prover committee.Node) {
+	if prover.Key != l.resumed {
+		l.unfinished = &prover
 	}
-	return min(committeeBytes+proofSlack, ledger.MaxProvenCommittee)
 }
 
 // Step takes the height and the date of the node's tip, and all the nodes of the ledger.
@@ -113,8 +118,7 @@ func (l *Lookout) Step(now time.Time, height uint64, dated time.Time, nodes []co
 	defer clear(l.callers)
 	l.steps++
 	room := callersAtOnce
-	l.fetching = height != l.height
-	if l.fetching {
+	if height != l.height {
 		l.height, l.moved, room = height, now, 1
 	}
 	look.Stale = now.Sub(dated) >= staleAfter || now.Sub(l.moved) >= staleAfter

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/protocol/committee"
+	ledgers "tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
@@ -23,12 +23,10 @@ type lookoutBench struct {
 	now    time.Time
 	height uint64
 	dated  time.Time
-
-	committeeBytes int
 }
 
 func newLookoutBench(seed uint64) *lookoutBench {
-	b := &lookoutBench{now: time.Unix(1e6, 0), dated: time.Unix(1, 0), committeeBytes: largestCommittee}
+	b := &lookoutBench{now: time.Unix(1e6, 0), dated: time.Unix(1, 0)}
 	for i := range 600 {
 		b.nodes = append(b.nodes, committee.Node{Key: sign.PublicKey{byte(i), byte(i >> 8), 1}})
 	}
@@ -120,7 +118,7 @@ func (b *lookoutBench) ask(callers []committee.Node) (prover committee.Node, byt
 	asked := b.step(callers).Nodes
 	prover, found := b.Prover(1, b.nodes)
 	if found {
-		bytes = b.MaxProof(b.committeeBytes)
+		bytes = catchup.MaxProof
 	}
 	for _, n := range asked {
 		b.Claimed(n.Key, 2)
@@ -181,10 +179,9 @@ func TestTheLargestHonestStatusReachesALookout(t *testing.T) {
 }
 
 // junkRate is how many bytes a second liars may send, if they pad each status and send junk for each proof.
-func junkRate(blocksComeIn bool, committeeBytes int) (rate int) {
+func junkRate(blocksComeIn bool) (rate int) {
 	const seconds = 60
 	b := newLookoutBench(0)
-	b.committeeBytes = committeeBytes
 	for range seconds {
 		if blocksComeIn {
 			b.height++
@@ -197,7 +194,7 @@ func junkRate(blocksComeIn bool, committeeBytes int) (rate int) {
 
 func TestLyingCallersCannotFloodANarrowLink(t *testing.T) {
 	const linkRate = 250_000
-	if rate := junkRate(false, largestCommittee); rate > linkRate {
+	if rate := junkRate(false); rate > linkRate {
 		t.Errorf("liars may send %d bytes a second to a node whose link carries %d", rate, linkRate)
 	}
 }
@@ -205,29 +202,33 @@ func TestLyingCallersCannotFloodANarrowLink(t *testing.T) {
 // A node that is catching up fills its window by itself, so F1 leaves no room for another beside it.
 func TestLyingCallersAddLittleToTheWindow(t *testing.T) {
 	t.Parallel()
-	check := func(t *testing.T, committeeBytes int) {
-		if rate := junkRate(true, committeeBytes); rate > 64<<10 {
-			t.Errorf("liars may send %d bytes a second beside the window, which is more than a whole window in silence", rate)
-		}
+	if rate := junkRate(true); rate > 64<<10 {
+		t.Errorf("liars may send %d bytes a second beside the window, which is more than a whole window in silence", rate)
 	}
-	t.Run("ordinary names", func(t *testing.T) { check(t, usualCommittee) })
-	t.Run("the longest names", func(t *testing.T) {
-		knownbug.Fails(t, 104, `liars may send`, func(t *testing.T) { check(t, largestCommittee) })
-	})
 }
 
-// An encoded committee of 64 takes under the first size with names of ordinary length, and about the second with the longest.
-const usualCommittee, largestCommittee = 20 << 10, 64 << 10
+func TestAProverWithTruePiecesGetsOneMoreStep(t *testing.T) {
+	b := newLookoutBench(0)
+	for _, want := range []bool{true, false} {
+		b.Unfinished(b.nodes[1])
+		if prover, found := b.Prover(1, b.nodes); found != want || found && prover != b.nodes[1] {
+			t.Errorf("it is asked again: %v, want %v", found, want)
+		}
+	}
+}
 
 func TestAnHonestProofFitsWhatALookoutTakesWhileBlocksComeIn(t *testing.T) {
-	l, b := ledgertest.New(t, 64), newLookoutBench(0)
-	b.height++
-	b.step(nil)
-	limit := b.MaxProof(len(wire.Marshal(l.Genesis.Founders())))
+	l := ledgertest.New(t, 64)
 	for range 3 {
 		l.Handover()
 	}
-	if own, proof := len(wire.Marshal(l.State.Committee)), len(l.Verifier().LatestProven().Encode()); own > usualCommittee || proof > limit {
-		t.Errorf("a committee takes %d bytes and its proof %d, of which a wiped node takes %d", own, proof, limit)
+	whole := l.Verifier().LatestProven().Encode()
+	for held := range catchup.ProofPieces {
+		if piece, _ := ledgers.CommitteePiece(whole, held); len(piece) > ledgers.MaxCommitteePiece {
+			t.Errorf("piece %d takes %d bytes", held, len(piece))
+		}
+	}
+	if _, err := ledgers.CommitteePiece(whole, catchup.ProofPieces); err == nil {
+		t.Errorf("a proof of %d bytes takes more than one step", len(whole))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,12 +52,17 @@ func (x index) Saved(ids []share.ID, saved []bool) error {
 }
 
 // New returns a ledger in round 1, with two nodes for each seat.
-func New(t testing.TB, seats int) *Ledger { return found(t, seats, genesis.Version) }
+func New(t testing.TB, seats int) *Ledger { return found(t, seats, genesis.Version, "") }
+
+// WithLongNames is New for a ledger whose nodes have names and addresses of over 200 characters.
+func WithLongNames(t testing.TB, seats int) *Ledger {
+	return found(t, seats, genesis.Version, strings.Repeat("x", 200))
+}
 
 // AtFirstVersion is New for a ledger that is founded at version 1 of the protocol.
-func AtFirstVersion(t testing.TB, seats int) *Ledger { return found(t, seats, 3) }
+func AtFirstVersion(t testing.TB, seats int) *Ledger { return found(t, seats, 3, "") }
 
-func found(t testing.TB, seats, format int) *Ledger {
+func found(t testing.TB, seats, format int, padding string) *Ledger {
 	l := &Ledger{
 		t: t, Operator: sign.NewKey(), Gateway: sign.NewKey(), Member: share.NewKeys([32]byte{1}), nowMs: 1_800_000_000_000,
 		Manifests: make(map[batch.ID]*batch.Manifest), saved: make(index),
@@ -71,7 +77,7 @@ func found(t testing.TB, seats, format int) *Ledger {
 	g.Pools, g.FoundingKeys = make([][]committee.Node, seats), make([][]sign.PublicKey, seats)
 	var keys, founding []*sign.PrivateKey
 	for i := range 2 * seats {
-		key, name := sign.NewKey(), fmt.Sprint("n", i)
+		key, name := sign.NewKey(), fmt.Sprint("n", i)+padding
 		keys, founding = append(keys, key), append(founding, sign.NewKey())
 		g.FoundingKeys[i%seats] = append(g.FoundingKeys[i%seats], founding[i].Public())
 		g.Pools[i%seats] = append(g.Pools[i%seats], committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public(), OperatorKey: l.Operator.Public()})
