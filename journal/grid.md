@@ -48,3 +48,9 @@ No check found a violation in any run, and no read failed. The machines had no t
 **In a burst the batches are quick,** at 250 ms in all. The load began its slowest 1% of trades 1.6 s late, and the rest of the wait lies before the batch is cut. It was not traced.
 
 **CPU a trade has not fallen.** Nodes and gateways took 4.61 and 4.37 ms, against 4.67 at cf89601, which had neither the cover nor trading by name. The chain of standbys took dealers' sending from 147 KB a trade to 35, and standbys now send the difference.
+
+## The question of the fourth cluster, written before it
+
+With 21 dealers dead, what binds: the spares' bytes in the tunnel, their writes, the pools that rebuild their columns, the machines that hold several dealers, or turns that fail?
+One machine cannot say. Its disk and its network are not the VMs', and 192 nodes took two minutes just to start on the cores that were free. Fewer seats would not do either, since the number of requests for spares, and of dealers on the busiest machine, both depend on the 64.
+This time every machine records its processes, its disk and its network each second, and every dealer gives a profile and the times of its stages.

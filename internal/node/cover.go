@@ -113,6 +113,7 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 // gatherSpares returns the spares of a cover together with those that it lacks, or with some of them and an error.
 func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery) (spares []batch.Column, err error) {
 	dl := t.dealer
+	defer dl.metrics.stage("fetch_spares", time.Now())
 	release, err := dl.covers.searching.take(ctx, d.Manifest.Gateway)
 	if err != nil {
 		return d.Cover.Spares, errNoSpares

@@ -19,6 +19,7 @@ type metrics struct {
 
 	spareFailures prometheus.Counter
 	spareRequests *prometheus.CounterVec
+	stageSeconds  *prometheus.HistogramVec
 
 	blames      *rate.Limiter // a liar must not fill the log
 	spareAlarms rate.Sometimes
@@ -87,9 +88,17 @@ func newMetrics(n *node) *metrics {
 		doubleVotes:   with.NewCounterVec(opts("double_votes_total", "Epochs in which a dealer was seen to sign twice."), []string{"dealer"}),
 		spareFailures: with.NewCounter(opts("spare_failures_total", "Times that spare columns could not be written, loaded or removed.")),
 		spareRequests: with.NewCounterVec(opts("spare_requests_total", "Spare columns asked of other dealers, by outcome."), []string{"outcome"}),
-		spareAlarms:   rate.Sometimes{Interval: spareReview},
-		blames:        rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
+		stageSeconds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "sealed_node_stage_seconds", Help: "What a batch spends in each stage at a dealer.", Buckets: prometheus.ExponentialBuckets(1.0/256, 2, 12),
+		}, []string{"stage"}),
+		spareAlarms: rate.Sometimes{Interval: spareReview},
+		blames:      rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
 	}
+}
+
+// stage notes that a batch has ended a stage, which it began at some time.
+func (m *metrics) stage(name string, began time.Time) {
+	m.stageSeconds.WithLabelValues(name).Observe(time.Since(began).Seconds())
 }
 
 func oneIf(holds func() bool) func() float64 {

@@ -15,6 +15,7 @@ const spareReview = 10 * time.Second
 // stops neither the node nor its ack. Silent seats decide how many spares there are, so they
 // could otherwise stop saving.
 func (rp *replica) keepSpares(round uint64, gateway sign.PublicKey, id batch.ID, spares []batch.Column) {
+	defer rp.metrics.stage("keep_spares", time.Now())
 	rp.noteSpareFailure(rp.spares.Put(round, gateway, id, spares))
 }
 
