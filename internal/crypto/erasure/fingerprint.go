@@ -3,6 +3,8 @@ package erasure
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -15,6 +17,9 @@ const (
 	lines     = FingerprintSize
 	diagonals = 2*lines - 1
 )
+
+// scratches holds room for the two halves of a row, which would otherwise double the garbage of every column.
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // Fingerprints maps rows of one length to FingerprintSize bytes each, and joins
 // the results. The map is linear over GF(2⁸), so the fingerprints of a codeword's
@@ -35,7 +40,10 @@ func Fingerprints(seed [32]byte, rows ...[]byte) []byte {
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(matrices, matrices)
 
 	prints := make([]byte, 0, len(rows)*lines)
-	low, high := make([]byte, lines*first+vector), make([]byte, lines*first+vector)
+	scratch, size := scratches.Get().(*[]byte), lines*first+vector
+	defer scratches.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], 2*size)
+	low, high := (*scratch)[:size], (*scratch)[size:2*size]
 	for _, row := range rows {
 		for round, width := 0, first; round < rounds; round, width = round+1, ceilDiv(width, 2) {
 			half := lines * width
@@ -50,10 +58,10 @@ func Fingerprints(seed [32]byte, rows ...[]byte) []byte {
 	return prints
 }
 
-// fold adds M·high to low. A diagonal of M meets consecutive lines, so it takes
+// foldByDiagonals adds M·high to low. A diagonal of M meets consecutive lines, so it takes
 // one long multiplication. Rounding that up to whole vectors reads zeros from past
 // the end of high, or spills past the end of low.
-func fold(low, high []byte, width int, matrix []byte) {
+func foldByDiagonals(low, high []byte, width int, matrix []byte) {
 	var field reedsolomon.LowLevel
 	for shift := 1 - lines; shift < lines; shift++ {
 		from, to := max(shift, 0)*width, max(-shift, 0)*width
