@@ -118,6 +118,7 @@ func (m *metrics) ordered(delay time.Duration) {
 // stages takes the times of a batch that a block has just ordered.
 func (m *metrics) stages(t pipeline.Timing) {
 	m.stageSeconds.WithLabelValues("build").Observe(max(t.Sent.Sub(t.Beat), 0).Seconds())
+	m.stageSeconds.WithLabelValues("signatures").Observe(t.Delivered.Sub(t.Sent).Seconds())
 	m.stageSeconds.WithLabelValues("acks").Observe(t.Acked.Sub(t.Sent).Seconds())
 	m.stageSeconds.WithLabelValues("block").Observe(time.Since(t.Acked).Seconds())
 }

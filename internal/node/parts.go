@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
@@ -82,6 +83,8 @@ type server struct {
 	lookingBack  *slots // for dealers and gateways that read history
 	trailing     *slots // for others that do
 	following    *slots // for others that ask for the tip
+
+	supplied [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
 }
 
 // A follower moves the replica's tip, and fetches the blocks and manifests that it lacks.

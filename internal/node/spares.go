@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -46,7 +47,14 @@ func (rp *replica) tendSpares() {
 func (rp *replica) supply(to sign.PublicKey, id batch.ID, own []batch.Column) []batch.Column {
 	v := rp.now()
 	seat, sits := v.Committee.SeatOf(to)
-	if !sits || len(own) != 1 || own[0].Seat == seat {
+	if !sits {
+		return nil
+	}
+	return rp.supplySeat(seat, id, own)
+}
+
+func (rp *replica) supplySeat(seat int, id batch.ID, own []batch.Column) []batch.Column {
+	if len(own) != 1 || own[0].Seat == seat {
 		return nil
 	}
 	spares := rp.spares.Get(id, seat)
@@ -57,5 +65,41 @@ func (rp *replica) supply(to sign.PublicKey, id batch.ID, own []batch.Column) []
 	if err != nil {
 		return nil
 	}
-	return batch.Supply(v.Ledger, m, seat, own[0], spares)
+	return batch.Supply(rp.now().Ledger, m, seat, own[0], spares)
+}
+
+// A columnSource gives the columns that go with the blocks of one reply.
+type columnSource func(height uint64, id batch.ID) []batch.Column
+
+// columnSource returns this node's own columns to its pool. To a standby of another seat it gives that seat's,
+// from the spares. The pool of a dealer that is away would otherwise fetch t columns to rebuild each one.
+// That takes a dealer up to t times the work of a copy, so it does it once for each block and pool.
+func (sv *server) columnSource(to sign.PublicKey) columnSource {
+	own := func(_ uint64, id batch.ID) []batch.Column {
+		columns, _ := sv.store.Columns(id)
+		return columns
+	}
+	v := sv.now()
+	_, seat, listed := v.Registry.Node(to)
+	if !listed || v.isPoolMate(to) {
+		return own
+	}
+	var claimed uint64
+	return func(height uint64, id batch.ID) []batch.Column {
+		if !sv.spares.Has(id) || height != claimed && !raise(&sv.supplied[seat], height) {
+			return nil
+		}
+		claimed = height
+		return sv.supplySeat(seat, id, own(height, id))
+	}
+}
+
+// raise sets a mark to a height, and reports whether it was lower.
+func raise(mark *atomic.Uint64, height uint64) bool {
+	for was := mark.Load(); was < height; was = mark.Load() {
+		if mark.CompareAndSwap(was, height) {
+			return true
+		}
+	}
+	return false
 }

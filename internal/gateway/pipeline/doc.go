@@ -41,8 +41,8 @@
 // # The reserve
 //
 // For a batch of 16 trades or more, the gateway holds ⌊6f/7⌋ seats in reserve, or f − 1 while its beat is
-// stretched. It takes those that owe it the most answers, and a seat that has not signed owes one more. They are
-// sent only their public parts. They acknowledge nothing, and serve those trades by the vault. The gateway calls
+// stretched. It takes those that owe it the most answers, and a seat that has not signed owes one more. Among equals
+// it takes the last to sign. They are sent only their public parts. They acknowledge nothing, and serve those trades by the vault. The gateway calls
 // them up with deliveries when the other seats can no longer give a quorum to a trade that may be good, or have not
 // done so within 30 ms more than three times what the first f + 1 acks took, and at most 2 s after those. For each
 // batch in which refusals force a call-up, or would have, two later ones have no reserve, up to 16 ahead. A trade

@@ -7,8 +7,8 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
-// A Timing is when a batch's beat came, when it was built, and when a quorum had answered.
-type Timing struct{ Beat, Sent, Acked time.Time }
+// A Timing is when a batch's beat came, when it was built, when its deliveries left, and when a quorum had answered.
+type Timing struct{ Beat, Sent, Delivered, Acked time.Time }
 
 // Timing returns that of a batch in flight that a quorum has answered.
 func (p *Pipeline[T]) Timing(id batch.ID) (t Timing, exists bool) {
@@ -16,7 +16,7 @@ func (p *Pipeline[T]) Timing(id batch.ID) (t Timing, exists bool) {
 	if f == nil || f.acked.IsZero() {
 		return Timing{}, false
 	}
-	return Timing{Beat: f.beat, Sent: f.sent, Acked: f.acked}, true
+	return Timing{Beat: f.beat, Sent: f.sent, Delivered: f.delivered, Acked: f.acked}, true
 }
 
 // OldestUncertified returns the oldest batch whose unsaved trades have no certificate,

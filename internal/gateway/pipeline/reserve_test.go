@@ -128,3 +128,23 @@ func TestAFewCheatersDoNotSwitchOffTheReserve(t *testing.T) {
 		t.Errorf("%d of %d trades were saved, and %d unsealings are allowed", len(s.waits), s.trades, most)
 	}
 }
+
+// Ten dealers are a little late to sign, and far later to acknowledge, but owe nothing when the next batch comes.
+func TestTheLastToSignAreHeldInReserve(t *testing.T) {
+	const ms, batches = time.Millisecond, 10
+	s := newSim(t, sharetest.New(t, 64), 1)
+	after := func(quick, slow time.Duration) func(int) (time.Duration, bool) {
+		return func(seat int) (time.Duration, bool) {
+			if seat < 10 {
+				return slow, true
+			}
+			return quick, true
+		}
+	}
+	s.signs, s.answer = after(5*ms, 10*ms), after(5*ms, 60*ms)
+	s.load(signingRate, batches*batch.ShortestBeat)
+	s.run()
+	if len(s.waits) != s.trades || s.callUps > 0 {
+		t.Errorf("%d of %d trades were saved, with %d call-ups", len(s.waits), s.trades, s.callUps)
+	}
+}

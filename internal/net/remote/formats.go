@@ -35,7 +35,7 @@ type BlocksRequest struct {
 	Version uint32
 
 	Manifests bool // attach the batches' manifests,
-	Columns   bool // and the node's own columns of them; not for strangers
+	Columns   bool // and the columns of the asker's seat, as far as the node has them
 }
 
 // A BlocksReply holds consecutive blocks, maybe none. Attachments stop when the

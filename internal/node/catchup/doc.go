@@ -51,7 +51,8 @@
 // standby asks lie too, and it keeps to one for about 32 s. A winner does not depend on that. When every node is
 // slow, none feeds more than three.
 //
-// When a dealer is away, each of its pool's columns is rebuilt by one standby, which the batch's ID names. The
+// When a dealer is away, the first standby follows any dealer, which attaches the pool's columns if its spares
+// give them. Each column that does not come so is rebuilt by one standby, which the batch's ID names. The
 // others wait up to 4 s for that one, unless a vote needs the column.
 //
 // # Finding a later committee

@@ -166,3 +166,24 @@ func TestDealersFetchFewSparesMoreThanThereAreUnsignedSeats(t *testing.T) {
 		t.Error("that is too many")
 	}
 }
+
+// With f seats unsigned a batch needs the ack of every signer, so the slowest must not also serve the others.
+func TestTheLastSignersAreAskedForNoSpares(t *testing.T) {
+	w, b := peakBatch(t)
+	var signed []batch.Stored
+	for _, seat := range rand.New(rand.NewPCG(1, 0)).Perm(64)[:43] {
+		signed = append(signed, batch.NewStored(w.Scope, b.ID, seat, w.Signers[seat]))
+	}
+	var served [64]int
+	for _, s := range signed {
+		d := w.decode(b.Deliveries([]int{s.Seat}, batch.FirstTrip{Signed: signed})[0].Whole())
+		for source := range search(t, batch.NewSources(), d, w.Now, promptly).got.Each() {
+			served[source]++
+		}
+	}
+	for place, s := range signed {
+		if place >= 29 && served[s.Seat] > 0 || served[s.Seat] > 38 {
+			t.Errorf("signer %d of 43 served %d dealers", place+1, served[s.Seat])
+		}
+	}
+}

@@ -34,6 +34,9 @@ const (
 	maxSpareLog = 64 << 20
 	// leastAlone is the smallest column with a record to itself, so that it can be read alone.
 	leastAlone = 4 << 10
+	// recentSpares is how much of a current log stays in the page cache: about 2 s of one gateway's at the worst.
+	// Older spares are seldom read, and would push out the history that readers want.
+	recentSpares = 16 << 20
 
 	spareKind    segment.Kind = 1
 	spareLogName              = "%010d-round-%d-%x"
@@ -60,6 +63,7 @@ type Spares struct {
 	listed  bool                         // logs includes those of earlier runs
 	next    uint64                       // the number of the next log
 	room    int64                        // the cap, as of the last look at the disk
+	record  []byte                       // the last that was written, for its memory
 	closed  bool
 }
 
@@ -209,9 +213,9 @@ func (g *spareGroup) seats() (seats quorum.Seats) {
 	return seats
 }
 
-func (g *spareGroup) record() []byte {
-	size := segment.HeaderSize + len(g.id) + 4 + len(g.columns)*(8+len(g.columns[0].Pieces))
-	return wire.Append(make([]byte, segment.HeaderSize, size), g)
+// record encodes the group in a buffer, after room for its header.
+func (g *spareGroup) record(buffer []byte) []byte {
+	return wire.Append(append(buffer[:0], make([]byte, segment.HeaderSize)...), g)
 }
 
 // Put keeps those of a batch's spares that are not kept yet, and returns once all are durable. It drops
@@ -225,6 +229,7 @@ func (s *Spares) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []b
 		return err
 	}
 	err = l.log.Sync()
+	l.log.Evict(recentSpares)
 	if err == nil || errors.Is(err, fs.ErrClosed) { // closing it has made it durable
 		return nil
 	}
@@ -259,7 +264,8 @@ func (s *Spares) append(round uint64, gateway sign.PublicKey, id batch.ID, cols 
 	s.bytes.Add(size)
 	for columns := range slices.Chunk(cols, perRecord) {
 		g := spareGroup{id, columns}
-		place, err := l.log.Append(spareKind, g.record())
+		s.record = g.record(s.record)
+		place, err := l.log.Append(spareKind, s.record)
 		if err != nil {
 			return nil, cmp.Or(s.finish(l), err)
 		}
@@ -323,6 +329,7 @@ func (s *Spares) finish(l *spareLog) error {
 	}
 	delete(s.current, l.gateway)
 	err := l.log.Close()
+	l.log.Evict(0)
 	l.failed = err != nil
 	if l.failed && len(l.records) == 0 {
 		return errors.Join(err, s.remove(l))
