@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -212,6 +213,7 @@ func TestARefusedStartDoesNotClaimAnEmptyDirectory(t *testing.T) {
 }
 
 // tally is a network that counts the columns which its node is sent from outside its pool.
+// None comes from there with a block, as if the dealers had no spares.
 type tally struct {
 	peer.Network
 	columns *atomic.Int64
@@ -219,8 +221,13 @@ type tally struct {
 }
 
 func (n tally) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	outside := !slices.ContainsFunc(n.pool, func(mate committee.Node) bool { return mate.Key == to.Key })
+	if r := new(remote.BlocksRequest); outside && m == remote.Blocks && wire.Unmarshal(request, r) == nil {
+		r.Columns = false
+		request = wire.Marshal(r)
+	}
 	reply, err := n.Network.Call(ctx, to, m, request)
-	if m == remote.Columns && err == nil && !slices.ContainsFunc(n.pool, func(mate committee.Node) bool { return mate.Key == to.Key }) {
+	if m == remote.Columns && err == nil && outside {
 		n.columns.Add(1)
 	}
 	return reply, err
