@@ -30,7 +30,9 @@ func (n columnCounter) Call(ctx context.Context, to peer.Addr, m peer.Method, re
 func TestThePoolsOfDeadDealersGetTheirColumnsWithTheBlocks(t *testing.T) {
 	const seats, dead, batches = 7, 2, 20
 	var calls atomic.Int64
-	count := func(_ context.Context, _ *Process, links peer.Network) peer.Network { return columnCounter{links, &calls} }
+	count := func(_ context.Context, _ *Process, links peer.Network) peer.Network {
+		return columnCounter{links, &calls}
+	}
 	Run(t, Options{Seats: seats, Pool: 3, Wrap: count}, func(t *testing.T, cluster *Cluster) {
 		r := newHandoverRig(t, cluster)
 		dealers := slices.DeleteFunc(slices.Clone(cluster.Nodes()), func(p *Process) bool { return !p.Status().Dealer })
