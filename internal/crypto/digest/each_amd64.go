@@ -42,7 +42,7 @@ type tables struct {
 	initialState   [8]uint32  // FIPS 180-4, section 5.3.3
 	roundConstants [64]uint32 // section 4.2.2
 	bigEndian      [16]byte
-	outputOffsets  [lanes]uint32
+	blockSize      uint32
 }
 
 var sumTables = tables{
@@ -57,6 +57,6 @@ var sumTables = tables{
 		0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
 		0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 	},
-	bigEndian:     [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
-	outputOffsets: [lanes]uint32{0, 32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448, 480},
+	bigEndian: [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
+	blockSize: sha256.BlockSize,
 }

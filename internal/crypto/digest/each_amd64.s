@@ -4,7 +4,7 @@
 
 // SHA-256 (FIPS 180-4, section 6.2.2) with one message in each 32-bit lane.
 // Z0-Z15 are the last 16 words of the schedule, Z16-Z23 the working variables,
-// and Z24-Z26 scratch. The stack holds the state between blocks.
+// and Z24-Z27 scratch. The stack holds the state between blocks.
 #define OFFSETS Z28
 #define LEFT    Z29 // blocks still to do
 #define SWAP    Z30
@@ -31,17 +31,43 @@
 #define EXPAND(w16, w15, w7, w2) \
 	SIGMA(w15, $7, $18, VPSRLD, $3, w16); VPADDD w7, w16, w16; SIGMA(w2, $17, $19, VPSRLD, $10, w16)
 
-#define WORD_IN(i, w) KMOVW BUSY, K2; VPXORD w, w, w; VPGATHERDD (4*i)(SI)(OFFSETS*1), K2, w; VPSHUFB SWAP, w, w
+// Gathers and scatters would move words between messages and lanes, but on AMD's processors they cost
+// as much as the hashing. So quarters of a register are loaded and stored, and transposed in place.
+#define SAVED_OFFSETS 512
+
+// TRANSPOSE transposes the 4x4 matrix of words in each quarter of four registers, and swaps each word's bytes.
+#define TRANSPOSE(a, b, c, d) \
+	VPUNPCKLDQ b, a, Z24; VPUNPCKHDQ b, a, Z25; VPUNPCKLDQ d, c, Z26; VPUNPCKHDQ d, c, Z27; \
+	VPUNPCKLQDQ Z26, Z24, a; VPUNPCKHQDQ Z26, Z24, b; VPUNPCKLQDQ Z27, Z25, c; VPUNPCKHQDQ Z27, Z25, d; \
+	VPSHUFB SWAP, a, a; VPSHUFB SWAP, b, b; VPSHUFB SWAP, c, c; VPSHUFB SWAP, d, d
+
+#define QUARTERS_IN(at, x, z) \
+	VMOVDQU at(SI)(R10*1), x; VINSERTI32X4 $1, at(SI)(R11*1), z, z; \
+	VINSERTI32X4 $2, at(SI)(R12*1), z, z; VINSERTI32X4 $3, at(SI)(R13*1), z, z
+
+// BLOCKS_IN loads the blocks of lanes i, i+4, i+8 and i+12.
+#define BLOCKS_IN(i, xa, a, xb, b, xc, c, xd, d) \
+	MOVL (SAVED_OFFSETS+4*i)(BX), R10; MOVL (SAVED_OFFSETS+4*i+16)(BX), R11; \
+	MOVL (SAVED_OFFSETS+4*i+32)(BX), R12; MOVL (SAVED_OFFSETS+4*i+48)(BX), R13; \
+	QUARTERS_IN(0, xa, a); QUARTERS_IN(16, xb, b); QUARTERS_IN(32, xc, c); QUARTERS_IN(48, xd, d)
+
+// HASH_OUT stores the hash of one lane, if it had any block. AX has those lanes.
+#define HASH_OUT(lane, quarter, low, high) \
+	BTL $(lane), AX; JCC 3(PC); \
+	VEXTRACTI32X4 $quarter, low, (32*(lane))(DI); VEXTRACTI32X4 $quarter, high, (32*(lane)+16)(DI)
+
+#define HASHES_OUT(i, low, high) \
+	HASH_OUT(i, 0, low, high); HASH_OUT(i+4, 1, low, high); HASH_OUT(i+8, 2, low, high); HASH_OUT(i+12, 3, low, high)
 
 #define EACH_VARIABLE(do) \
 	do(0, Z16); do(1, Z17); do(2, Z18); do(3, Z19); do(4, Z20); do(5, Z21); do(6, Z22); do(7, Z23)
 
 #define START(i, v)    VPBROADCASTD (tables_initialState+4*i)(R9), v; VMOVDQA32 v, (64*i)(BX)
 #define CHAIN(i, v)    VPADDD (64*i)(BX), v, v; VMOVDQA32 v, BUSY, (64*i)(BX)
-#define WORD_OUT(i, v) VMOVDQA32 (64*i)(BX), v; VPSHUFB SWAP, v, v; KMOVW K3, K2; VPSCATTERDD v, K2, (4*i)(DI)(OFFSETS*1)
+#define FINAL(i, v)    VMOVDQA32 (64*i)(BX), v
 
 // func sumLanes(out *Hash, buf *byte, start, counts *[16]uint32, t *tables)
-TEXT ·sumLanes(SB), 0, $576-40
+TEXT ·sumLanes(SB), 0, $640-40
 	MOVQ out+0(FP), DI
 	MOVQ buf+8(FP), SI
 	MOVQ start+16(FP), AX
@@ -49,18 +75,23 @@ TEXT ·sumLanes(SB), 0, $576-40
 	MOVQ t+32(FP), R9
 	LEAQ 63(SP), BX
 	ANDQ $-64, BX
-	VMOVDQU32       (AX), OFFSETS
 	VMOVDQU32       (DX), LEFT
 	VBROADCASTI32X4 tables_bigEndian(R9), SWAP
 	VPTESTMD        LEFT, LEFT, BUSY
 	KMOVW           BUSY, K3
+	VMOVDQU32.Z     (AX), BUSY, OFFSETS // a lane that is idle reads the first block, or its own last one
 	EACH_VARIABLE(START)
 
 block:
-	WORD_IN(0, Z0); WORD_IN(1, Z1); WORD_IN(2, Z2); WORD_IN(3, Z3)
-	WORD_IN(4, Z4); WORD_IN(5, Z5); WORD_IN(6, Z6); WORD_IN(7, Z7)
-	WORD_IN(8, Z8); WORD_IN(9, Z9); WORD_IN(10, Z10); WORD_IN(11, Z11)
-	WORD_IN(12, Z12); WORD_IN(13, Z13); WORD_IN(14, Z14); WORD_IN(15, Z15)
+	VMOVDQA32 OFFSETS, SAVED_OFFSETS(BX)
+	BLOCKS_IN(0, X0, Z0, X4, Z4, X8, Z8, X12, Z12)
+	BLOCKS_IN(1, X1, Z1, X5, Z5, X9, Z9, X13, Z13)
+	BLOCKS_IN(2, X2, Z2, X6, Z6, X10, Z10, X14, Z14)
+	BLOCKS_IN(3, X3, Z3, X7, Z7, X11, Z11, X15, Z15)
+	TRANSPOSE(Z0, Z1, Z2, Z3)
+	TRANSPOSE(Z4, Z5, Z6, Z7)
+	TRANSPOSE(Z8, Z9, Z10, Z11)
+	TRANSPOSE(Z12, Z13, Z14, Z15)
 	LEAQ tables_roundConstants(R9), R8
 	MOVQ $4, CX
 
@@ -104,14 +135,20 @@ sixteenRounds:
 
 chain:
 	EACH_VARIABLE(CHAIN)
-	ADDQ       $64, SI
 	VPTERNLOGD $0xff, Z24, Z24, Z24 // -1
 	VPADDD     Z24, LEFT, BUSY, LEFT
 	VPTESTMD   LEFT, LEFT, BUSY
+	VPADDD.BCST tables_blockSize(R9), OFFSETS, BUSY, OFFSETS
 	KORTESTW   BUSY, BUSY
 	JNZ        block
 
-	VMOVDQU32 tables_outputOffsets(R9), OFFSETS
-	EACH_VARIABLE(WORD_OUT)
+	EACH_VARIABLE(FINAL)
+	TRANSPOSE(Z16, Z17, Z18, Z19)
+	TRANSPOSE(Z20, Z21, Z22, Z23)
+	KMOVW K3, AX
+	HASHES_OUT(0, Z16, Z20)
+	HASHES_OUT(1, Z17, Z21)
+	HASHES_OUT(2, Z18, Z22)
+	HASHES_OUT(3, Z19, Z23)
 	VZEROUPPER
 	RET

@@ -36,7 +36,7 @@ var bugs = []bug{
 		"VPSRLQ $10, Y4, Y4; VMOVDQU BIAS, Y5; VPSRLQ $10, Y5, Y5", "VPSRLQ $11, Y4, Y4; VMOVDQU BIAS, Y5; VPSRLQ $11, Y5, Y5"},
 	{"a read past a table", ifma, lanes + "ifma_amd64.s", "\tCMPQ DX, $960\n\tJEQ  next\n", ""},
 	{"a short stack frame", avx2, lanes + "avx2_amd64.s", "TEXT ·mulAVX2(SB), 0, $544-24", "TEXT ·mulAVX2(SB), 0, $528-24"},
-	{"a read past a message", ifma, "internal/crypto/digest/each_amd64.s", "KMOVW BUSY, K2; VPXORD", "KMOVW K3, K2; VPXORD"},
+	{"a read past a message", ifma, "internal/crypto/digest/each_amd64.s", "OFFSETS, BUSY, OFFSETS", "OFFSETS, K3, OFFSETS"},
 	{"a 16-bit length in the padding", ifma, "internal/crypto/digest/each_amd64.go",
 		"PutUint64(padded[len(padded)-8:], 8*uint64(size))", "PutUint16(padded[len(padded)-2:], 8*uint16(size))"},
 	{"encodings need not be canonical", avx2, lanes + "encoding_amd64.go", "canonical := s.bytes(lane) == some[lane]", "canonical := some[lane][31] < 0x80"},
