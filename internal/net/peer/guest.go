@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/stack"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
@@ -299,6 +300,7 @@ func (l *Links) serve(g *guest, h header) error {
 	}
 	l.running.Go(func() {
 		defer open.Add(-1)
+		stack.Grow()
 		defer end()
 		l.answer(ctx, g, from, s, h, request, allowed)
 	})
