@@ -5,6 +5,7 @@ package sign
 import (
 	"sync"
 
+	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/crypto/group/lanes"
 )
 
@@ -17,8 +18,8 @@ const usesBeforeTable = 2
 
 // A keyCache holds the tables of the keys that sign again and again. A key that is not used for a generation is dropped.
 type keyCache struct {
-	mu           sync.Mutex
-	newer, older map[PublicKey]*cachedKey
+	mu    sync.Mutex
+	byKey *recent.Map[PublicKey, *cachedKey]
 }
 
 type cachedKey struct {
@@ -26,7 +27,11 @@ type cachedKey struct {
 	table *lanes.Known
 }
 
-var knownKeys keyCache
+var knownKeys = newKeyCache()
+
+func newKeyCache() *keyCache {
+	return &keyCache{byKey: recent.NewMap[PublicKey, *cachedKey](generationSize)}
+}
 
 // tables appends the table of each key, or returns false if some key is too new to have one, or is not a point.
 func (c *keyCache) tables(out []*lanes.Known, keys [][32]byte) (_ []*lanes.Known, ok bool) {
@@ -65,15 +70,10 @@ func (c *keyCache) tables(out []*lanes.Known, keys [][32]byte) (_ []*lanes.Known
 
 // use counts a use of a key, and returns its entry. The caller holds c.mu.
 func (c *keyCache) use(key PublicKey) *cachedKey {
-	e := c.newer[key]
-	if e == nil {
-		if e = c.older[key]; e == nil {
-			e = new(cachedKey)
-		}
-		if c.newer == nil || len(c.newer) == generationSize {
-			c.newer, c.older = make(map[PublicKey]*cachedKey), c.newer
-		}
-		c.newer[key] = e
+	e, ok := c.byKey.Get(key)
+	if !ok {
+		e = new(cachedKey)
+		c.byKey.Put(key, e, 1)
 	}
 	e.uses++
 	return e

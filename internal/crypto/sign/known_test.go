@@ -21,7 +21,7 @@ func signedByFew(keys, count int) (claims []claim) {
 func hasTable(key PublicKey) bool {
 	knownKeys.mu.Lock()
 	defer knownKeys.mu.Unlock()
-	e := knownKeys.newer[key]
+	e, _ := knownKeys.byKey.Get(key)
 	return e != nil && e.table != nil
 }
 
@@ -59,7 +59,7 @@ func TestTablesOfOldCommitteesAreDropped(t *testing.T) {
 	if !lanes.Supported() {
 		t.Skip("no vector unit")
 	}
-	var cache keyCache
+	cache := newKeyCache()
 	for epoch := range 10 {
 		var keys [][32]byte
 		for seat := range 64 {
@@ -70,8 +70,8 @@ func TestTablesOfOldCommitteesAreDropped(t *testing.T) {
 				t.Fatalf("at use %d of committee %d, tables = %v", use, epoch, ok)
 			}
 		}
-		if held := len(cache.newer) + len(cache.older); held > 2*generationSize {
-			t.Fatalf("%d keys are held", held)
-		}
+	}
+	if _, held := cache.byKey.Get(KeyFromSeed([32]byte{}).Public()); held {
+		t.Error("a key of the first committee is still held")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/erasure"
 	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/vault"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -27,6 +28,9 @@ type Holding struct {
 	Manifest  *batch.Manifest   // of its batch
 	Columns   []batch.Column    // nil if lacking; needed only if text is asked for
 
+	// Excerpt, if it is not nil, stands in for both. The query must be Listable, and for that trade.
+	Excerpt *batch.Excerpt
+
 	// KeyShares are the batch's, encoded, but for those in Refused. They are nil if
 	// lacking, and needed only if asked for.
 	KeyShares [][32]byte
@@ -41,6 +45,28 @@ type Holding struct {
 	Behind bool
 }
 
+// Epoch returns that of the batch.
+func (h *Holding) Epoch() uint64 {
+	if h.Excerpt != nil {
+		return h.Excerpt.Epoch
+	}
+	return h.Manifest.Epoch
+}
+
+func (h *Holding) count() int {
+	if h.Excerpt != nil {
+		return h.Excerpt.Count
+	}
+	return h.Manifest.Count
+}
+
+func (h *Holding) commitment(index int) share.Commitment {
+	if h.Excerpt != nil {
+		return h.Excerpt.Commitment
+	}
+	return h.Manifest.At(index)
+}
+
 // Disclose decides what the reader of q may be told. One with no right is told
 // so, and nothing else. If q is Listable, the result shares no memory with h.
 func Disclose(q *Query, h *Holding) (*Disclosure, error) {
@@ -50,7 +76,7 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	d := &Disclosure{Parts: make([]Part, len(q.Trades))}
 	allowed := false
 	for k, index := range q.Trades {
-		if h.Granted(q.Reader, h.Allotment.Position(index)) || h.Manifest.At(index).Admits(q.Reader) {
+		if h.Granted(q.Reader, h.Allotment.Position(index)) || h.commitment(index).Admits(q.Reader) {
 			d.Parts[k].Verdict, allowed = Allowed, true
 		} else if h.Behind {
 			d.Parts[k].Verdict = Unsure
@@ -61,7 +87,7 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	}
 
 	switch {
-	case q.Secret == KeyShares && q.Epoch == h.Manifest.Epoch && len(h.KeyShares) == h.Manifest.Len():
+	case q.Secret == KeyShares && q.Epoch == h.Epoch() && len(h.KeyShares) == h.count():
 		for k, index := range q.Trades {
 			if d.Parts[k].Verdict == Allowed && !h.Refused.Has(index) {
 				d.Parts[k] = Part{Given, h.KeyShares[index]}
@@ -72,6 +98,8 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 	}
 
 	switch {
+	case h.Excerpt != nil && q.Text == Pieces:
+		d.Pieces = []Piece{{Seat: h.Excerpt.Seat, Bare: h.Excerpt.Piece}}
 	case len(h.Columns) == 0:
 	case q.Text == Pieces || q.Text == ProvenPieces:
 		d.Pieces = q.fitting(h.Manifest.Size(), h.pieces(q))
@@ -147,7 +175,7 @@ func (h *Holding) check(q *Query) error {
 		if k > 0 && index <= q.Trades[k-1] {
 			return code.Malformed.Errorf("the trades of a query must rise")
 		}
-		if index >= h.Manifest.Len() || !h.Allotment.Counted.Has(index) {
+		if index >= h.count() || !h.Allotment.Counted.Has(index) {
 			return code.UnknownID.Errorf("trade %d does not count at entry %d of block %d", index, q.Entry, q.Height)
 		}
 	}
@@ -158,7 +186,7 @@ func (d *Disclosure) addVaultShares(q *Query, h *Holding) {
 	var bases []group.Encoded
 	for k, index := range q.Trades {
 		if d.Parts[k].Verdict == Allowed {
-			bases = append(bases, h.Manifest.At(index).R)
+			bases = append(bases, h.commitment(index).R)
 		}
 	}
 	points := decodeAll(bases)

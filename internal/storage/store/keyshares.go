@@ -84,8 +84,18 @@ type held struct {
 
 func (h *held) Code(c *wire.Codec) {
 	h.refused.Code(c)
-	wire.Each(c, &h.shares, batch.MaxTrades, func(share *[32]byte) { c.Fixed(share[:]) })
+	count := len(h.shares)
+	c.Int(&count, batch.MaxTrades)
+	if c.Decoding() && !c.Failed() {
+		h.shares = make([][32]byte, count)
+	}
+	for i := range h.shares {
+		c.Fixed(h.shares[i][:])
+	}
 }
+
+// recordBuffers hold a record while it is decrypted, and are erased before they come back.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // merge returns the shares that either accepts, and whether next adds any to h.
 func (h *held) merge(next *held) (merged *held, grew bool) {
@@ -200,7 +210,9 @@ func (k *KeyShares) get(id batch.ID) (all *held, err error) {
 }
 
 func (k *KeyShares) open(id batch.ID, place segment.Place) (*held, error) {
-	_, payload, err := k.log.Read(place)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	_, payload, err := k.log.ReadInto(place, buffer)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func putFullBatches(t testing.TB, s *Store, count int) (ms []*batch.Manifest, co
 	r := newRandom(1)
 	for i := range count {
 		ms = append(ms, r.manifest(64, batch.MaxTrades, 0, func() uint32 { return 1 }))
-		cols = append(cols, columnList{{Pieces: r.bytes(104 * batch.MaxTrades)}})
+		cols = append(cols, columnList{{Pieces: r.bytes(ms[i].ColumnSize())}})
 		must(t, errors.Join(s.PutManifest(batchNumber(i), ms[i]), s.PutColumns(batchNumber(i), cols[i])))
 	}
 	s.cache.resize(0)
@@ -74,6 +74,14 @@ func BenchmarkOldRead(b *testing.B) {
 		_, noManifest := s.Manifest(id)
 		_, noColumns := s.Columns(id)
 		return errors.Join(noManifest, noColumns)
+	})
+	run("excerpt", func(id batch.ID) error {
+		loan := s.Borrow()
+		defer loan.Return()
+		if loan.Excerpt(id, 500) == nil {
+			return ErrNotFound
+		}
+		return nil
 	})
 	run("lent", func(id batch.ID) error {
 		loan := s.Borrow()

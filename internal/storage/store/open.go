@@ -34,7 +34,7 @@ func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
 }
 
 func newStore(limits limits) *Store {
-	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), fault: newFault()}
+	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), guides: newGuides(), fault: newFault()}
 	rand.Read(s.run[:])
 	return s
 }

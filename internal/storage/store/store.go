@@ -80,6 +80,7 @@ type Store struct {
 	index   *index
 	ids     *ids
 	cache   *cache
+	guides  *guides
 	fault   *fault
 	run     [8]byte // drawn at each start
 
