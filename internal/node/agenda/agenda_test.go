@@ -169,3 +169,25 @@ func TestADecoyDoesNotMakeItsBatchFree(t *testing.T) {
 		t.Errorf("after every refund it owes %d bytes", q.owed[liar])
 	}
 }
+
+func TestOnlyDistinctBatchesFillABlock(t *testing.T) {
+	offer := func(a *Agenda, id byte, refused batch.Bitmap) {
+		c := &batch.Certificate{Batch: batch.ID{id}, Count: batch.MaxTrades, Acks: []batch.Ack{{Refused: refused}, {Seat: 1}, {Seat: 2}}}
+		if err := a.Offer(ledger.Offer{Certificate: c, Manifest: new(batch.Manifest)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	distinct, repeated := New(4), New(4)
+	for i := range ledger.MaxListed / batch.MaxTrades {
+		if distinct.FillsBlock() {
+			t.Fatalf("%d batches fill a block", i)
+		}
+		var refused batch.Bitmap
+		refused.Set(i)
+		offer(distinct, byte(i), nil)
+		offer(repeated, 0, refused)
+	}
+	if !distinct.FillsBlock() || repeated.FillsBlock() {
+		t.Errorf("full batches fill a block: %v; as many certificates of one do: %v", distinct.FillsBlock(), repeated.FillsBlock())
+	}
+}

@@ -31,8 +31,8 @@ const (
 	MaxNoteBytes  = 128 << 10 // all notes together
 
 	// MaxListed bounds the commitments in the manifests of a block's entries, whether they count
-	// or not. Every voter looks each one up, and every stream fetches it. At five blocks a second
-	// it leaves room for 327,000 trades a second.
+	// or not. Every voter looks each one up, and every stream fetches it. A full block does not
+	// wait for the beat, so at five blocks a second it leaves room for 327,000 trades a second.
 	MaxListed = 64 * batch.MaxTrades
 )
 
