@@ -18,6 +18,7 @@ type commands struct {
 	Lookup    lookupCommand    `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
 	Find      findCommand      `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
 	Settle    settleCommand    `cmd:"" group:"Members" help:"Print every trade that a grant covers, in order."`
+	Merge     mergeCommand     `cmd:"" group:"Members" help:"Join the files of a settlement that ran in shards."`
 	Deal      dealCommands     `cmd:"" group:"Members" help:"Offer, accept, cancel or void a deal that both parties sign."`
 	Inbox     inboxCommand     `cmd:"" group:"Members" help:"List the member's own trades, decoded, by way of the office."`
 	Statement statementCommand `cmd:"" group:"Members" help:"Print what each member bought and sold in a month."`

@@ -89,6 +89,10 @@ type settleCommand struct {
 	// settlement that is run again. See journal/setup.md, "Resuming settlement".
 	Out string `placeholder:"FILE" help:"Add to this file, from after the last trade that it holds."`
 
+	// Shard divides the work among processes. It is off because one keeps up with the grid's peak. Turn it on
+	// when settlement falls behind. See journal/shards.md.
+	Shard client.Shard `placeholder:"K/N" help:"Print only the Kth of N shards of the ledger, which take 16,384 positions in turn. K/N:SIZE sets that number."`
+
 	// CheckAll finds a damaged, doubled or missing line anywhere in the file in one run, where a plain run reads
 	// the last 64 MiB and the next 256 MiB of the rest. The gain was not measured. It is off because its cost grows
 	// with the file. Turn it on before billing from a larger file, and for one that grows by over 256 MiB between
@@ -96,13 +100,15 @@ type settleCommand struct {
 	CheckAll bool `help:"Check every line of the --out file first. Otherwise each run checks the file's end and the next 256 MiB of the rest."`
 }
 
-// checkBytes bounds what a run reads of its file before it resumes, so that the
+// resumeCheckBytes bounds what a run reads of its file before it resumes, so that the
 // cost does not grow with the file's age.
+const resumeCheckBytes = 256 << 20
+
 func (c *settleCommand) checkBytes() int64 {
 	if c.CheckAll {
 		return math.MaxInt64
 	}
-	return 256 << 20
+	return resumeCheckBytes
 }
 
 func (c *settleCommand) Validate() error {
@@ -119,6 +125,7 @@ func (c *settleCommand) Validate() error {
 
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
+		member = member.WithShard(c.Shard)
 		if !c.Since.IsZero() {
 			first, err := member.PositionAt(ctx, c.Since)
 			if err != nil {
@@ -133,7 +140,7 @@ func (c *settleCommand) Run(ctx context.Context) error {
 			}
 			return c.write(ctx, member, w, max(c.From, 1), member.Settle(ctx, c.From, c.Follow))
 		}
-		f, err := settle.Open(c.Out, c.Format, c.checkBytes())
+		f, err := settle.Open(c.Out, c.Format, c.Shard, c.checkBytes())
 		if err != nil {
 			return err
 		}
@@ -162,8 +169,9 @@ func (c *settleCommand) rest(ctx context.Context, member *client.Member, f *sett
 // bounded ends the trades from a position on at --to or --until. It fails if the ledger ends before --to.
 func (c *settleCommand) bounded(ctx context.Context, member *client.Member, from uint64, trades iter.Seq2[*client.Trade, error]) iter.Seq2[*client.Trade, error] {
 	last := *cmp.Or(c.To, new(uint64(math.MaxUint64)))
+	ownLast := c.Shard.Position(c.Shard.Rank(last))
 	return func(yield func(*client.Trade, error) bool) {
-		if from > last {
+		if from > ownLast {
 			return
 		}
 		if c.To != nil && !c.Follow {
@@ -178,7 +186,7 @@ func (c *settleCommand) bounded(ctx context.Context, member *client.Member, from
 		}
 		for t, err := range trades {
 			beyond := err == nil && (t.Position > last || !c.Until.IsZero() && !t.Time.Before(c.Until))
-			if beyond || !yield(t, err) || err != nil || t.Position == last {
+			if beyond || !yield(t, err) || err != nil || t.Position == ownLast {
 				return
 			}
 		}

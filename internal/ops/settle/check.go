@@ -62,9 +62,9 @@ func (f *File) checkLines(from, to, end int64) error {
 				return f.damaged(at)
 			}
 		default:
-			m, ok := f.format.parse(line, at)
-			if !ok {
-				return f.damaged(at)
+			m, err := f.parse(line, at)
+			if err != nil {
+				return err
 			}
 			if before.end == at && !m.follows(before) {
 				return misplaced(before, m)
@@ -90,9 +90,9 @@ func misplaced(before, m mark) error {
 		what, m.start, m.Position, m.Count, before.Position, before.Count, howToMend(m.start))
 }
 
-func (f *File) damaged(at int64) error {
+func (t *text) damaged(at int64) error {
 	return fmt.Errorf("the line at byte %d is damaged, or is not a settled trade as %s; check --format, "+
-		"and whether a spreadsheet or an editor has saved the file with its own line ends or byte order mark. %s", at, f.format, howToMend(at))
+		"and whether a spreadsheet or an editor has saved the file with its own line ends or byte order mark. %s", at, t.format, howToMend(at))
 }
 
 func howToMend(goodBytes int64) string {

@@ -20,10 +20,10 @@ type File struct {
 	*Writer
 	Last client.Entry // the last trade that it held when opened; zero if none
 
-	// Skipped is the positions before Last that it lacks, in order.
+	// Skipped is the positions before Last that it lacks, in order. Those of other shards may be among them.
 	Skipped []client.Span
 
-	file *os.File
+	text
 	size int64 // what the file's length should be
 	err  error // why nothing more may be added
 }
@@ -31,13 +31,13 @@ type File struct {
 // Open makes a file, or readies one that an earlier run left, by cutting off a
 // last line that is not whole. It leaves a damaged file, or any other kind, as it is.
 // It checks the lines' checksums and their order first, and reads about checkBytes at most to do so.
-func Open(path string, format Format, checkBytes int64) (*File, error) {
+func Open(path string, format Format, shard client.Shard, checkBytes int64) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("out: %v; choose a file that you may write to", err)
 	}
-	f := &File{file: file}
-	f.Writer = &Writer{out: (*appender)(f), format: format}
+	f := &File{text: text{file, format, shard}}
+	f.Writer = &Writer{out: (*appender)(f), layout: format}
 	if err := f.resume(checkBytes); err != nil {
 		file.Close()
 		return nil, code.BadConfig.Errorf("out: %s: %v", path, err)
@@ -82,6 +82,9 @@ func (f *File) resume(checkBytes int64) error {
 		last, ok := f.format.parse(line, end-int64(len(line)))
 		if !ok {
 			return fmt.Errorf("it does not end in a settled trade as %s; check --format, or keep it and choose a new file", f.format)
+		}
+		if err := f.checkShard(last); err != nil {
+			return err
 		}
 		if err := f.findSkipped(f.format.origin(), last); err != nil {
 			return err
@@ -139,4 +142,27 @@ func (f *File) Close() error {
 		err = f.checkUntouched()
 	}
 	return errors.Join(err, f.file.Close())
+}
+
+// A text is a file of settled trades.
+type text struct {
+	file   *os.File
+	format Format
+	shard  client.Shard // that all its trades should be of
+}
+
+// parse returns the mark of a whole line that starts at an offset.
+func (t *text) parse(line []byte, start int64) (mark, error) {
+	m, ok := t.format.parse(line, start)
+	if !ok {
+		return m, t.damaged(start)
+	}
+	return m, t.checkShard(m)
+}
+
+func (t *text) checkShard(m mark) error {
+	if !t.shard.Has(m.Position) {
+		return fmt.Errorf("it holds position %d, which is not of shard %v; give the --shard that it was begun with, or choose a new file", m.Position, t.shard)
+	}
+	return nil
 }

@@ -38,7 +38,7 @@ const csvHeader = "position,id,time,author,to,kind,seller,buyer,price_millionths
 // A Writer writes each line with one call, and keeps nothing back.
 type Writer struct {
 	out    io.Writer
-	format Format
+	layout Format
 	count  uint64 // of the trades in the output
 }
 
@@ -47,7 +47,7 @@ func NewWriter(out io.Writer, format Format) (w *Writer, err error) {
 	if format == CSV {
 		_, err = io.WriteString(out, csvHeader)
 	}
-	return &Writer{out: out, format: format}, err
+	return &Writer{out: out, layout: format}, err
 }
 
 // A record is what both formats say of a trade.
@@ -59,11 +59,11 @@ type record struct {
 // Write adds one trade, with the verdict that deal.Judge gave it.
 func (w *Writer) Write(t *client.Trade, v deal.Verdict) error {
 	r := record{deal.NewRecord(t, v), w.count + 1}
-	fields, err := w.format.fields(&r)
+	fields, err := w.layout.fields(&r)
 	if err != nil {
 		return err
 	}
-	if _, err := w.out.Write(append(fields, w.format.ending(fields)...)); err != nil {
+	if _, err := w.out.Write(append(fields, w.layout.ending(fields)...)); err != nil {
 		return err
 	}
 	w.count++

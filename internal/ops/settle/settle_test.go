@@ -28,7 +28,7 @@ func trades(bodies ...string) (list []*client.Trade) {
 
 // resume writes the trades that the file lacks, and returns all that it then holds.
 func resume(t *testing.T, path string, format settle.Format, list []*client.Trade) []byte {
-	f, err := settle.Open(path, format, math.MaxInt64)
+	f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +67,7 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 		path := filepath.Join(dir, string(other))
 		for _, text := range []string{string(resume(t, path, other, trades("a"))), "a note", "a note\nand more", "{}\n", "\n"} {
 			os.WriteFile(path, []byte(text), 0o600)
-			_, err := settle.Open(path, format, math.MaxInt64)
+			_, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
 			if after, _ := os.ReadFile(path); !errors.Is(err, client.ErrBadConfig) || string(after) != text {
 				t.Errorf("as %s, %q became %q: %v", format, text, after, err)
 			}
@@ -77,12 +77,12 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 
 func TestOneWriterAtATime(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "out")
-	first, err := settle.Open(path, settle.JSON, math.MaxInt64)
+	first, err := settle.Open(path, settle.JSON, client.Shard{}, math.MaxInt64)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer first.Close()
-	if _, err := settle.Open(path, settle.JSON, math.MaxInt64); !errors.Is(err, client.ErrBadConfig) {
+	if _, err := settle.Open(path, settle.JSON, client.Shard{}, math.MaxInt64); !errors.Is(err, client.ErrBadConfig) {
 		t.Error(err)
 	}
 }
@@ -105,7 +105,7 @@ func TestNoFlippedBitSurvivesAResumption(t *testing.T) {
 			damaged := bytes.Clone(good)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			os.WriteFile(path, damaged, 0o600)
-			f, err := settle.Open(path, format, math.MaxInt64)
+			f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
 			if err == nil {
 				f.Close()
 				if !bytes.Equal(resume(t, path, format, list), good) {
@@ -123,7 +123,7 @@ func TestRunsWithASmallBudgetComeRoundToEveryLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "out")
 	good := resume(t, path, settle.JSON, trades(slices.Repeat([]string{"body"}, 40)...))
 	refused := func() bool {
-		f, err := settle.Open(path, settle.JSON, budget)
+		f, err := settle.Open(path, settle.JSON, client.Shard{}, budget)
 		if err == nil {
 			f.Close()
 		}
@@ -162,7 +162,7 @@ func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
 		var skipped []client.Span
 		var position uint64
 		for range 4 {
-			f, err := settle.Open(path, format, math.MaxInt64)
+			f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -193,7 +193,7 @@ func TestLinesThatAreDoubledMissingOrMovedAreRefused(t *testing.T) {
 		good := resume(t, path, format, list)
 		lines := slices.Collect(bytes.Lines(good))
 		open := func(budget int64) error {
-			f, err := settle.Open(path, format, budget)
+			f, err := settle.Open(path, format, client.Shard{}, budget)
 			if err != nil {
 				return err
 			}
@@ -242,7 +242,7 @@ func TestAFileThatIsTouchedInUseStopsTheRun(t *testing.T) {
 		for _, next := range []string{"a trade", "the end"} {
 			path, list := filepath.Join(t.TempDir(), "out"), trades("a", "b")
 			text := resume(t, path, settle.CSV, list[:1])
-			f, err := settle.Open(path, settle.CSV, math.MaxInt64)
+			f, err := settle.Open(path, settle.CSV, client.Shard{}, math.MaxInt64)
 			if err := errors.Join(err, touch(path, text)); err != nil {
 				t.Fatal(err)
 			}
