@@ -7,7 +7,7 @@ A liar's turn lasts until the most patient honest dealer tires, so whatever leng
 | Rehearsed | Six times a trial block, a sync and a quorum of echoes. Failed proposers are passed over. | Every eighth turn gets up to 6 s more. |
 | Capped | Twice the median turn, up to 3 s | Every eighth turn gets 6 s more, once a majority has failed. |
 | Doubling, as in the paper | 220 ms | Each round gets twice the last. |
-| [Ours](../docs/spec/ordering.md#timeouts) | Twice the median turn, and twice the dealer's own write | Every eighth turn grows without bound, from round f + 1 or once a majority has failed. |
+| Ours, at first | Twice the median turn, and twice the dealer's own write | Every eighth turn grows without bound, from round f + 1 or once a majority has failed. |
 
 ## In the simulator
 
@@ -25,7 +25,7 @@ This is a batch's longest wait in seconds, at seed 1: `go test ./internal/protoc
 | One dealer 1.8 s slow, beside liars | | 15 | 22 | 26 |
 | One dealer 4 s slow, beside liars | | 29 | **586** | 44 |
 
-Ours is never the worst by far, except that it grows slowly. That is deliberate: a liar can use up a long turn just as a partition ends, which after ten minutes already costs 22 s ([bug 198](bugs/198-a-liars-long-turn-after-a-partition.md)).
+Ours is never the worst by far, except that it grows slowly. That is deliberate: a liar can use up a long turn just as a partition ends, which after ten minutes cost 22 s ([bug 198](bugs/198-a-liars-long-turn-after-a-partition.md)).
 
 Beside 21 liars who were chosen after the draw, at 64 seats for 15 minutes, the worst of 28 attacks gave a p99 of 1.25 s, and the longest hold was 5.5 s. No wait passed 230 ms.
 
@@ -68,3 +68,39 @@ A trace showed the cause. Of 21 dealers that lacked a block, one often asked ten
 On [the grid](grid.md) beside 21 dead dealers, a batch waited 1.0 s for its block, with gaps of 9 s. The simulator's `Starved` gives the same: every message, sync and call waits for a core, on machines of uneven speed.
 
 **The dead counted as the quickest.** A turn that was passed over needed nothing, so the median of 64 seats was the lower quartile of the 43 that lived. Yet with 21 dead there is no room for a liar, and no reason to be impatient.
+
+[The rules](../docs/spec/ordering.md#timeouts) now use two things that liars cannot forge: who is absent, and how long the dealer's own work takes. The rows above for "Ours" are those of the first design.
+
+### Each rule's own gain
+
+These are 64 seats, on seeds from 201, which no tuning used. A cell has a batch's mean wait and the longest gap between blocks, in seconds, and the honest turns lost in all runs.
+The first four columns are three minutes with `Starved` at 30 ms, as in `TestAStarvedCommitteeLosesFewTurns`. In the last two, 21 dealers of a busy committee die, and a slow one becomes needed, as in `TestWaitsFollowASlowDealerAsSoonAsTheDeadMakeItNeeded`. Those are four runs of 40 s on seeds 1 to 4, which were tuned on.
+
+| | No faults | 21 dead | 7 dead, 14 mute | 7 dead, 14 liars | Dead, and one 300 ms slow | 600 ms |
+|---|---|---|---|---|---|---|
+| First design | 0.55, 1.2, 89 | 1.9, 4.7, 110 | 2.1, 5.6, 65 | 4.3, 7.1, 96 | 2.3, 12.8, 86 | 4.3, 17.6, 86 |
+| **Second** | 0.47, 1.1, 4 | 1.3, 1.8, 3 | 1.9, 5.1, 5 | 3.4, 6.0, 68 | 1.1, 1.4, 7 | 1.8, 2.6, 11 |
+| Without the dealer's own past work | 0.57, 1.3, 97 | 1.3, 2.2, 4 | 1.7, 4.0, 39 | 3.0, 4.1, 75 | 1.1, 1.5, 6 | 1.8, 2.7, 9 |
+| Without the absent | 0.47, 1.1, 4 | 1.3, 2.2, 7 | 1.8, 5.1, 5 | 4.6, 7.5, 85 | 2.6, 13.6, 86 | 5.0, 19.4, 89 |
+| Without doubling | 0.47, 1.1, 4 | 1.3, 2.1, 4 | 1.9, 5.1, 5 | 3.4, 6.0, 68 | 1.1, 1.4, 7 | 2.5, 5.2, 58 |
+
+Beside live liars the gain is within the noise between seeds, and the rule of past work costs time there, since liars use up whatever honest turns are given. It stays for the overloads, in which nobody lies.
+No rule for waiting makes a block quicker. Beside 21 dead, each still waits for the slowest dealer two or three times.
+
+| Smaller rule | Measure | Without | With |
+|---|---|---|---|
+| The next turn keeps a wait that a block needed | Links of up to 1 s: blocks in 200 s; messages a second | 15; 4,500 | 46; 2,400 |
+| A seat's return cuts a long turn | The longest wait after ten minutes of partition, 7 seats, 16 seeds | 21 s | 6.1 s |
+| Proposers that missed a round share its wait | Four mute proposers in a row | 1.05 s | 0.6 s |
+| A proposer that has left its round is not waited for | Four lockers in a row | 1.04 s | 0.2 s |
+| The least wait is 210 ms, and was 220 | The four mute ones at 64 seats, whose limit is 0.6 s | Just over | Under |
+
+### What failed
+
+- **An absent seat was taken for dead only if its last turn had been quick.** That passed every test, because the simulator's seats died in a calm. When they die in a busy spell, they keep their old needs for a lap, and the gap stayed at 13.6 s. Forgetting them after f turns gave 5.3 s. What stops a row of liars is narrower: a seat is not taken for dead if its last turn used more than the wary wait.
+- **No bound on what the absent justify.** In a partition the absent are honest. One liar of four seats then doubled its turn with each lap, to 128 s. With a bound of 6 s, bug 154's third scenario took up to 11.9 s over 16 seeds, with 4 s 9.9, and with 3 s 8.7. It took 7.9 s before.
+- **Counting a proposer that missed a round as timed out.** The liar `lure` leads a few dealers into a round early, so that all the others look late, and it grew those dealers' waits. Such seats are now only passed over.
+- **Passing them over in a slow committee too.** One dealer that was 4 s slow then never had a turn, too few seats timed out, and the waits stopped growing.
+- **Three or six times the dealer's own work.** With waits for a core of 60 ms and no faults, they lost 63 and 7 turns, where four times lost 31. Six made mute seats cost up to a third more.
+
+Two ideas were not built. Timing the quorum of wishes would feed on itself, since one patient dealer lengthens what the others measure. Giving a dead seat no turn at all would save a sync and two hops in a third of the blocks, but dealers would have to agree on who is dead.

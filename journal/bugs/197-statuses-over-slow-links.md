@@ -8,7 +8,7 @@
 
 **Cause.** Each round that times out costs a wish from every seat to every other, which is 4,032 messages. A block costs 315.
 
-**Fix.** Rounds kept timing out because a long turn that made a block was followed by one of 2 s. The next turn now [keeps the wait that a block has needed](../ibft-waits.md#the-second-design). Over 200 s the committee sends about 2,300 messages a second, where it sent 4,500 and a quick one sends 3,150. It makes three times as many blocks.
+**Fix.** Rounds kept timing out because a long turn that made a block was followed by one of 2 s. The next turn now [keeps the wait that a block has needed](../ibft-waits.md#the-second-design). Over 200 s the committee sends 2,400 messages a second, where it sent 4,500 and a quick one sends 3,150. It makes three times as many blocks.
 
 **Tests.** `TestSixtyFourSeatsSendNoMoreOverSlowLinks`.
 

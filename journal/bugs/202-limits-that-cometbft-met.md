@@ -18,7 +18,7 @@ A busy committee of 22 beside lockers, over links with 150 ms of noise, was not 
 
 **Cause.** A round has one wait of at least 220 ms for all its steps, and that follows the median of a whole lap. CometBFT's engine had a wait for each step, a shorter one for a silent proposer, and stretched them after six slow rounds.
 
-**Fix.** [The second design of the waits](../ibft-waits.md#the-second-design) meets the first three limits. The fourth is still missed, as are the two that have no test.
+**Fix.** [The second design of the waits](../ibft-waits.md#the-second-design) meets the first three limits. The fourth is still missed, as are the two that have no test: 22 turns are still lost, and the waits beside lockers reach 1.3 s.
 
 In the fourth, an honest turn takes 330 ms and follows a quick one. To all but its proposer it looks like a liar's, which must end much sooner if a row of 21 is to take under 6 s. A reserve of time for the first slow turns would meet both limits, but liars could spend it, and `TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait` allows them no longer wait at all.
 
