@@ -25,7 +25,21 @@ func LoadAnchor(path string, g *Genesis) (*Anchor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Anchor{file, ledger.NewVerifier(g)}, nil
+	a := &Anchor{file, ledger.NewVerifier(g)}
+	a.verifier.Heed(file.Succession)
+	return a, nil
+}
+
+// CheckRoster refuses to have a trade judged by a roster that the authority's retired keys could have made up.
+// Of their rosters it takes the last, and the very one that was in force at the trade's block.
+func (a *Anchor) CheckRoster(r *Roster, t *Trade) error {
+	switch {
+	case r.Disowned(a.verifier):
+		return errDisowned(r)
+	case r.Covers(t.Roster) && !r.Speaks(a.verifier, t.Roster):
+		return code.StaleRoster.Errorf("roster %d is signed by keys that the authority has since retired, and the trade's block does not name it; give roster %d or a later one", r.Number, a.file.Succession.Mandate(a.file.Ledger).Rosters)
+	}
+	return nil
 }
 
 // VerifyReceipt is the function of that name, but takes only a receipt whose committee the anchor lists.

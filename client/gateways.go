@@ -70,16 +70,33 @@ func (l *Ledger) useNamed(r *Roster, named RosterRef) {
 
 // useGiven takes up a roster from the member's profile, unless the Ledger has one as new.
 func (l *Ledger) useGiven(r *Roster) {
+	held := l.Roster()
 	l.listMu.Lock()
 	defer l.listMu.Unlock()
-	if r.Number <= numberOf(l.ordered) {
+	if r.Number <= numberOf(l.ordered) || r.Disowned(l.verifier) {
 		return
 	}
-	if held := l.Roster(); numberOf(held) < r.Number {
+	l.verifier.Heed(r.Succession)
+	if numberOf(held) < r.Number {
 		l.roster.CompareAndSwap(held, r)
 	}
 	l.ordered = r
 	l.relist()
+}
+
+// forget has a disowned roster no longer outrank others. Its gateways stay until one of those comes, which they may have to bring.
+func (l *Ledger) forget(r *Roster) {
+	if seen := l.named.Load(); seen != nil && seen.roster == r {
+		l.named.CompareAndSwap(seen, nil)
+	}
+	l.listMu.Lock()
+	defer l.listMu.Unlock()
+	if l.ordered == r {
+		l.ordered = nil
+	}
+	if l.offered == r {
+		l.offered = nil
+	}
 }
 
 func numberOf(r *Roster) uint64 {
@@ -183,7 +200,7 @@ func (m *Member) learnRoster(named RosterRef) {
 	if named.Number == 0 || !l.followsGateways() {
 		return
 	}
-	if r := l.Roster(); r.Covers(named) {
+	if r := l.Roster(); r.Speaks(l.verifier, named) {
 		l.noteNamed(r, named)
 		return
 	}

@@ -111,6 +111,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |
 | [agent](agent.md) | HTTP for any language: a queue above the outbox, draining 40,000 of them, and fitting a controller. |
 | [documents](documents.md) | Bringing the manual from 91,000 words to 51,000, and where each kind of fact went. |
+| [consortium](consortium.md) | Replacing the authority's keys so that retired ones fool nobody, and adding, moving and retiring nodes. |
 | [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |
 | [testing-billing-rosters-anchors](testing-billing-rosters-anchors.md) | What an independent tester broke in those three, and what held. |
 | [testing-escrow](testing-escrow.md) | Attempts on the vault key, a saved trade and a draw: five faults, and what held. |

@@ -43,7 +43,7 @@ func (c *verifyCommand) printDisclosed(g *client.Genesis, disclosure []byte) err
 	if c.Roster == "" {
 		fmt.Fprintln(os.Stderr, "The trade is proven. Give --roster to learn whose keys these are, and whether it is a deal.")
 	} else {
-		roster, err := client.LoadRoster(c.Roster, g)
+		roster, err := c.rosterFor(g, t)
 		if err != nil {
 			return err
 		}
@@ -53,4 +53,17 @@ func (c *verifyCommand) printDisclosed(g *client.Genesis, disclosure []byte) err
 		}
 	}
 	return json.NewEncoder(os.Stdout).Encode(deal.NewRecord(t, verdict))
+}
+
+// rosterFor loads the roster, and holds it against what the anchor says of retired keys.
+func (c *verifyCommand) rosterFor(g *client.Genesis, t *client.Trade) (*client.Roster, error) {
+	roster, err := client.LoadRoster(c.Roster, g)
+	if err != nil || c.Anchor == "" {
+		return roster, err
+	}
+	anchor, err := client.LoadAnchor(c.Anchor, g)
+	if err != nil {
+		return nil, err
+	}
+	return roster, anchor.CheckRoster(roster, t)
 }

@@ -33,3 +33,17 @@ func (bf *backfill) settleDebt() error {
 	bf.Log.Info("this node holds its columns again", "height", bf.owedUpTo.Load())
 	return bf.mark.SettleDebt()
 }
+
+// hasJoined reports whether a node that has caught up may call itself stocked. One that a decree has added must
+// durably hold every column up to the block at which it first asked, since its pool's other nodes may then be retired.
+func (bf *backfill) hasJoined(v *view) bool {
+	if !v.Handover.Joining(bf.self) {
+		return v.Handover.KeyEntry(bf.self) != nil // its decree may be in the very next block
+	}
+	bf.joinsAt.CompareAndSwap(0, v.Tip.Height)
+	if !bf.joined.Load() && !bf.store.MissingUpTo(bf.joinsAt.Load()) && bf.must(bf.store.Sync(), "syncing columns") == nil {
+		bf.Log.Info("this node holds its seat's columns, and asks to take part in draws", "height", bf.joinsAt.Load())
+		bf.joined.Store(true)
+	}
+	return bf.joined.Load()
+}

@@ -64,10 +64,10 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 }
 
 // unlistedPeers returns those that may hold history although the ledger does not list them: the nodes
-// that were replaced, and the seeds, by which an operator names such a node at a new address. They may be
+// that were retired, and the seeds, by which an operator names such a node at a new address. They may be
 // a thief's. So they have no standing, and are asked only as a last resort, for what proves itself.
 func unlistedPeers(s *ledger.State, seeds []string) []committee.Node {
-	peers := s.Handover.Replaced()
+	peers := s.Handover.Retired()
 	for i, address := range seeds {
 		seed := committee.Node{Name: address, Address: address}
 		binary.BigEndian.PutUint64(seed.Key[:], uint64(i)+1) // the fetcher tells peers apart by their IDs

@@ -117,6 +117,8 @@ type backfill struct {
 	accuser  *accuser
 
 	owedUpTo  atomic.Uint64       // the height at which a node that owes its columns caught up, or 0
+	joinsAt   atomic.Uint64       // the same for a node that is joining
+	joined    atomic.Bool         // it holds its columns up to there
 	filled    signal              // a column was fetched
 	gathering *semaphore.Weighted // bytes of the columns that may be gathered at once
 	idlers    sync.Map            // by key, until when a pool mate is not waited for

@@ -39,7 +39,8 @@ type Need struct {
 // A Download fetches one roster from gateways, any of which may lie.
 type Download struct {
 	Genesis  *genesis.Genesis
-	Interval time.Duration // after which a further gateway is asked
+	Verifier *ledger.Verifier // knows which of the authority's keys are retired
+	Interval time.Duration    // after which a further gateway is asked
 	Budget   pull.Budget
 	Need     func() Need // called before each round of requests
 
@@ -128,7 +129,7 @@ func (d *Download) takeHead(g *api.Client, asked *Need, response *api.RosterResp
 		return pull.False
 	}
 	mayCover := func(named ledger.RosterRef) bool {
-		return head.Ref() == named || !d.Exact && head.Ref().Number > named.Number
+		return head.MaySpeak(d.Verifier, named) && (!d.Exact || head.Ref() == named)
 	}
 	if !slices.ContainsFunc(d.need.Load().Wanted, mayCover) {
 		return pull.Failed // the gateway may yet get the right one
@@ -211,7 +212,7 @@ func (d *Download) dropIfAbandoned(a *member.Assembly) {
 
 // finish judges the roster of a head, which is nil if there is no such roster.
 func (d *Download) finish(head *member.Head, r *member.Roster) pull.Outcome {
-	if !slices.ContainsFunc(d.need.Load().Wanted, r.Covers) {
+	if !slices.ContainsFunc(d.need.Load().Wanted, func(named ledger.RosterRef) bool { return r.Speaks(d.Verifier, named) }) {
 		d.useless[head.Key()] = true
 		return pull.False
 	}

@@ -58,10 +58,13 @@ type Staging struct {
 }
 
 // Put takes one request of an Upload, at a gateway that holds a roster. It returns some of the pieces that are missing.
-func (s *Staging) Put(g *genesis.Genesis, held *member.Roster, request *api.PutRosterRequest) (missing []uint32, err error) {
+func (s *Staging) Put(g *genesis.Genesis, v *ledger.Verifier, held *member.Roster, request *api.PutRosterRequest) (missing []uint32, err error) {
 	head, err := member.ParseHead(request.Head, g)
 	if err != nil {
 		return nil, code.Malformed.Errorf("the roster's head: %v", err)
+	}
+	if head.Disowned(v) {
+		return nil, code.Unauthenticated.Errorf("roster %d is signed by keys that the authority has retired", head.Ref().Number)
 	}
 	if !head.Proven() && head.LogSize() > held.LogSize()+maxUnprovenBytes {
 		return nil, code.TooLarge.Errorf("so large a change needs protocol version 2; copy the roster to the gateway")

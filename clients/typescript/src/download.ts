@@ -7,8 +7,9 @@ import type { Genesis } from "./genesis.js";
 import { type Head, parseHead } from "./log.js";
 import { Assembly, type Piece } from "./pieces.js";
 import { type Outcome, type PullBudget, type Request, Transfer } from "./pull.js";
-import { Roster, type RosterRef } from "./roster.js";
+import { Roster, type RosterRef, vouchedFor } from "./roster.js";
 import { isShed } from "./standing.js";
+import type { Retirement } from "./succession.js";
 import { type Bytes, ensure, equal, SealedError } from "./wire.js";
 
 // The longest wait before a further gateway is asked.
@@ -20,6 +21,8 @@ const NOT_IN_FORCE = "the gateway's roster is not the one in force";
 /** What a download needs of its member. */
 export interface Downloader {
   genesis: Genesis;
+  /** Says which of the authority's keys are retired. By default none is. */
+  retirement?: Retirement;
   /** Pays for each gateway but the first. */
   budget: RetryBudget;
   /** A later roster will not do, and the download ends once every gateway has failed, or its call has. */
@@ -64,6 +67,8 @@ export class Download {
     const missing = (gateway: Gateway) => this.#offers.get(gateway)?.target.missing() ?? [gateway];
     this.#transfer = new Transfer<Gateway, Piece | Gateway>(this.#intervalMs, pullBudget(member.budget), missing, performance.now());
   }
+
+  readonly #retirement: Retirement = (succession) => this.member.retirement?.(succession);
 
   get ended(): boolean {
     return this.#end.signal.aborted;
@@ -122,7 +127,8 @@ export class Download {
     const held = this.#held();
     this.#transfer.setSources(this.member.gateways());
     const unwanted = this.#waiting.size === 0 && (exact || now - this.#leftAt > (this.#progress ? UNWANTED_MS : 5 * budget.promptMs));
-    if (unwanted || (exact ? this.#transfer.exhausted : this.#wanted.some((named) => held?.covers(named)))) return this.#finish();
+    if (unwanted || (exact ? this.#transfer.exhausted : this.#wanted.some((named) => held?.speaks(this.#retirement, named))))
+      return this.#finish();
     for (let request = this.#transfer.next(now); request; request = this.#transfer.next(now)) void this.#ask(request, held);
   }
 
@@ -160,7 +166,7 @@ export class Download {
     const head = parseHead(this.member.genesis, response.head);
     ensure(!this.#useless.has(head.key), "unavailable", NOT_IN_FORCE);
     const mayCover = ({ number, digest }: RosterRef) => equal(head.ref.digest, digest) || (!this.member.exact && head.ref.number > number);
-    if (!this.#wanted.some(mayCover)) {
+    if (!this.#wanted.some((named) => mayCover(named) && vouchedFor(head, this.#retirement, named))) {
       this.#errors.set(gateway, NOT_IN_FORCE);
       return "failed"; // the gateway may yet get the right one
     }
@@ -207,7 +213,7 @@ export class Download {
 
   #complete(head: Head, roster: Roster): Outcome {
     this.#useless.add(head.key);
-    const covers = this.#wanted.some((named) => roster.covers(named));
+    const covers = this.#wanted.some((named) => roster.speaks(this.#retirement, named));
     ensure(covers, "unavailable", NOT_IN_FORCE);
     this.member.keep(roster, this.#wanted);
     this.#finish(roster);

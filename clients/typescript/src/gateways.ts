@@ -47,6 +47,12 @@ export class GatewayList {
     return true;
   }
 
+  /** Has a disowned roster no longer outrank others. Its gateways stay until one of those comes, which they may have to bring. */
+  forget(roster: Roster) {
+    if (this.#ordered === roster) this.#ordered = undefined;
+    if (this.#offered === roster) this.#offered = undefined;
+  }
+
   /** Reports whether the member has a later roster in place of the one that a block names. */
   lacks(named: RosterRef): boolean {
     return this.#number < named.number && named.number < (this.#offered?.number ?? 0);

@@ -18,7 +18,7 @@ export const MAX_GATEWAYS = 1024;
 export const MAX_TEXT_BYTES = 255;
 const MAX_GRANTS = 1024;
 const MAX_POOL = 256;
-const MAX_AUTHORITY_KEYS = 32;
+export const MAX_AUTHORITY_KEYS = 32;
 const MAX_ROUND_SECONDS = 366 * 24 * 3600;
 const HOST_PORT = /^(\[[^[\]]*\]|[^:[\]]*):[^:[\]]*$/;
 
@@ -102,14 +102,18 @@ export function endorsedBy(authority: GenesisFile["authority"], digest: Bytes, e
   return valid && signed.size >= authority.threshold;
 }
 
+const fitsKeys = ({ threshold, keys }: GenesisFile["authority"]) =>
+  1 <= threshold && threshold <= keys.length && keys.length <= MAX_AUTHORITY_KEYS;
+const usable = (k: string, i: number, keys: string[]) => soundSigningKey(unhex(k)) && keys.indexOf(k) === i;
+export const soundAuthority = (authority: GenesisFile["authority"]) => fitsKeys(authority) && authority.keys.every(usable);
+
 /** Makes the checks of the Go package genesis, in the same order. */
 function check(g: GenesisFile, termsId: Bytes) {
   rule(g.version === 3 || g.version === 4, "version", `is ${g.version}, but this build reads 3 to 4; use a matching build`);
   rule(fits(g.name), "name", "is empty or too long");
   rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
-  const { threshold: needed, keys } = g.authority;
-  rule(1 <= needed && needed <= keys.length && keys.length <= MAX_AUTHORITY_KEYS, "authority", "the threshold does not fit the keys");
-  keys.forEach((k, i) => rule(soundSigningKey(unhex(k)) && keys.indexOf(k) === i, `authority.keys[${i}]`, "is unusable or listed twice"));
+  rule(fitsKeys(g.authority), "authority", "the threshold does not fit the keys");
+  g.authority.keys.forEach((k, i, keys) => rule(usable(k, i, keys), `authority.keys[${i}]`, "is unusable or listed twice"));
 
   rule(validSeats(g.pools.length), "pools", "there must be 4 to 64");
   rule(g.gateways.length <= MAX_GATEWAYS && g.grants.length <= MAX_GRANTS, "gateways, grants", "there are too many");

@@ -1,7 +1,8 @@
 // A roster's log, which only grows, and the head that names it (docs/spec/members.md).
 
-import { encodeListing, endorsedBy, type Genesis, MAX_GATEWAYS, MAX_TEXT_BYTES } from "./genesis.js";
+import { encodeListing, type Genesis, MAX_GATEWAYS, MAX_TEXT_BYTES } from "./genesis.js";
 import type { RosterFile, RosterRef } from "./roster.js";
+import { readSigners, signedByAuthority, successionDigest } from "./succession.js";
 import { type Bytes, decode, Decoder, ensure, H, hex, join, list, text, treeRoot, u32, u64, u8, unhex } from "./wire.js";
 
 export const MAX_CARDS = 1 << 20;
@@ -12,7 +13,6 @@ export const PIECE_BYTES = 16 << 10;
 export const FLAT_VERSION = 4;
 export const ROSTER_VERSION = 5;
 const MAX_LOG_BYTES = 154 * MAX_CARDS + 33 * MAX_EARLIER;
-const MAX_ENDORSEMENTS = 32;
 const [FOLLOWS, ADMITS, RETIRES] = [0, 1, 2];
 
 const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -93,7 +93,7 @@ export const headDigest = (r: RosterFile, { size, root }: { size: number; root: 
   H("roster-head", unhex(r.ledger), u64(r.number), u32(size), root, encodeGatewaysAndPin(r));
 
 /** Decodes a head, and checks that the ledger's authority endorsed its roster. */
-export function parseHead({ id, authority }: Genesis, data: Bytes): Head {
+export function parseHead(genesis: Genesis, data: Bytes): Head {
   return decode(data, (d) => {
     const listing = () => ({ name: words(d), address: words(d), key: hex(d.hash()) });
     const [ledger, number, size, root] = [hex(d.hash()), d.u64(), d.u32(MAX_LOG_BYTES), d.hash()];
@@ -101,12 +101,19 @@ export function parseHead({ id, authority }: Genesis, data: Bytes): Head {
     const removed_gateways = d.list(MAX_GATEWAYS, () => ({ ...listing(), until: d.u64() }));
     const pin = d.optional(() => ({ pin: hex(d.fixed(148)), pin_time_ms: d.u64() })) ?? { pin: "", pin_time_ms: 0 };
     const flatDigest = d.optional(d.hash);
-    const endorsements = d.list(MAX_ENDORSEMENTS, () => ({ key: hex(d.hash()), signature: d.fixed(64).slice() }));
+    const signers = readSigners(d);
     const version = flatDigest ? FLAT_VERSION : ROSTER_VERSION;
-    const file = { version, ledger, number, earlier: [], cards: [], gateways, removed_gateways, ...pin, endorsements };
+    const file = { version, ledger, number, earlier: [], cards: [], gateways, removed_gateways, ...pin, ...signers };
     const content = headDigest(file, { size, root });
     const digest = flatDigest?.slice() ?? content;
-    ensure(ledger === hex(id) && endorsedBy(authority, digest, endorsements), "malformed", "the authority did not sign the roster");
-    return { file, ref: { number, digest }, size, root, proven: !flatDigest, key: hex(join(content, digest)) };
+    ensure(ledger === hex(genesis.id) && signedByAuthority(genesis, digest, signers), "malformed", "the authority did not sign the roster");
+    return {
+      file,
+      ref: { number, digest },
+      size,
+      root,
+      proven: !flatDigest,
+      key: hex(join(content, digest, successionDigest(genesis.id, signers.succession))),
+    };
   });
 }

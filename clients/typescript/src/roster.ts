@@ -1,17 +1,8 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
 import { parseSummary, type Summary } from "./summary.js";
-import {
-  endorsedBy,
-  type Genesis,
-  type Listing,
-  listingFields,
-  listingShape,
-  MAX_GATEWAYS,
-  MAX_TEXT_BYTES,
-  parseDocument,
-} from "./genesis.js";
-import { binary, digits, integer, listOf, object, omitted, string } from "./json.js";
+import { type Genesis, type Listing, listingFields, listingShape, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
+import { digits, integer, listOf, object, omitted, string } from "./json.js";
 import {
   encodeGatewaysAndPin,
   encodeLog,
@@ -25,6 +16,7 @@ import {
   ROSTER_VERSION,
 } from "./log.js";
 import type { Address } from "./share.js";
+import { endorsementsShape, type Retirement, signedByAuthority, type Succession, successionShape } from "./succession.js";
 import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
 
 // How many of a roster's last cards may be searched one by one.
@@ -41,7 +33,8 @@ const rosterShape = object({
   removed_gateways: omitted(listOf(object({ ...listingFields, until: integer })), []),
   pin: omitted(digits(148), ""),
   pin_time_ms: omitted(integer, 0),
-  endorsements: listOf(object({ key: digits(32), signature: binary(64) })),
+  succession: omitted(successionShape, []),
+  endorsements: endorsementsShape,
 });
 export type RosterFile = ReturnType<typeof rosterShape>;
 type Card = RosterFile["cards"][number];
@@ -72,6 +65,24 @@ function flatDigest(r: RosterFile): Bytes {
   return H("roster", unhex(r.ledger), u64(r.number), list(r.earlier.map(unhex)), list(cards), encodeGatewaysAndPin(r));
 }
 
+/** What it takes to judge a roster's signers. */
+type Signed = Pick<Head, "file" | "ref">;
+
+/** Reports whether the roster's signers are known to have been retired before the ledger could order it. */
+function disowned({ file, ref }: Signed, retirement: Retirement): boolean {
+  const last = retirement(file.succession);
+  return !!last && (ref.number > last.rosters || (ref.number === last.rosters && ref.number > 0 && hex(ref.digest) !== last.roster));
+}
+
+/**
+ * Retired keys can still sign any cards under an old number. So a roster of theirs that covers a named one is believed
+ * only if something else vouches for it: the block, or the transfer that retired them.
+ */
+export function vouchedFor(roster: Signed, retirement: Retirement, named: RosterRef): boolean {
+  const last = retirement(roster.file.succession);
+  return !last || (!disowned(roster, retirement) && ([last.rosters, named.number].includes(roster.ref.number) || named.number === 0));
+}
+
 /** The places of a roster's first cards. It never changes, so later rosters share it until they have many more. */
 interface Index {
   /** Each name's last card. */
@@ -96,7 +107,7 @@ export class Roster {
   readonly #index: Index = { name: new Map(), sign: new Map(), read: new Map() };
 
   /** Verifies the text of a roster's file. */
-  static parse({ id, authority }: Genesis, json: string): Roster {
+  static parse(genesis: Genesis, json: string): Roster {
     const r = parseDocument("roster", json, rosterShape);
     rule(r.pin || !r.pin_time_ms, "form", "it has a pin's time and no pin; get a fresh copy");
     rule(
@@ -104,11 +115,11 @@ export class Roster {
       "version",
       `is ${r.version}, but this build reads 4 and 5; use a matching build`,
     );
-    rule(r.ledger === hex(id), "ledger", "is not that of this genesis");
+    rule(r.ledger === hex(genesis.id), "ledger", "is not that of this genesis");
     checkSize(r);
     const sum = new LogSum().with(encodeLog(r));
     const digest = r.version === FLAT_VERSION ? flatDigest(r) : headDigest(r, sum);
-    const endorsed = endorsedBy(authority, digest, r.endorsements);
+    const endorsed = signedByAuthority(genesis, digest, r);
     rule(endorsed, "endorsements", "it is damaged, or the authority did not sign it; get a fresh copy");
     return new Roster(r, digest, sum);
   }
@@ -156,7 +167,7 @@ export class Roster {
     const omitted = (key: string, value: unknown) =>
       ["since", "until", "pin", "pin_time_ms"].includes(key)
         ? !value
-        : ["earlier", "removed_gateways"].includes(key) && !(value as []).length;
+        : ["earlier", "removed_gateways", "succession"].includes(key) && !(value as []).length;
     return JSON.stringify(this.#file, (key, value) => (omitted(key, value) ? undefined : key === "signature" ? hex(value) : value));
   }
 
@@ -189,6 +200,21 @@ export class Roster {
     const { number, digest } = this.#ref;
     const descends = inForce.number < number && this.#file.earlier[inForce.number - 1] === hex(inForce.digest);
     return descends || inForce.number === 0 || (number === inForce.number && equal(digest, inForce.digest));
+  }
+
+  /** @internal Reports whether it covers a named roster, and no retirement of its signers puts that in doubt. */
+  speaks(retirement: Retirement, named: RosterRef): boolean {
+    return this.covers(named) && vouchedFor({ file: this.#file, ref: this.#ref }, retirement, named);
+  }
+
+  /** @internal */
+  disowned(retirement: Retirement): boolean {
+    return disowned({ file: this.#file, ref: this.#ref }, retirement);
+  }
+
+  /** @internal It leads to the keys that signed the roster. */
+  get succession(): Succession {
+    return this.#file.succession;
   }
 
   /** Reports whether a signing key had been retired under a roster that this one covers. */

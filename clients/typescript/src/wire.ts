@@ -104,6 +104,13 @@ export class Decoder {
   path = () => this.list(32, this.hash);
   version = () => ensure(this.u8() === 1, "malformed", "a format version that this build does not read");
 
+  /** Reads fields that an older format lacks, if their tag stands in front of the list that comes next. */
+  extension<T>(read: (d: Decoder) => T): T | undefined {
+    if (!range(4).every((i) => this.data[this.#at + i] === 0xff)) return undefined;
+    this.#at += 4;
+    return read(this);
+  }
+
   /** Reads a value and keeps its encoding, which is what gets hashed. */
   keep<T extends object>(read: () => T): T & { encoded: Bytes } {
     const from = this.#at;

@@ -35,6 +35,7 @@ function publish(number: number, earlier: string[], cards: RosterFile["cards"]) 
     removed_gateways: [],
     pin: "",
     pin_time_ms: 0,
+    succession: [],
     endorsements: [],
   };
   const log = encodeLog(file);

@@ -8,6 +8,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -159,6 +160,21 @@ func (c *Codec) Version(want uint8) {
 	if c.U8(&got); got != want {
 		c.Fail("format version %d, but this build reads version %d", got, want)
 	}
+}
+
+// extensionTag is no list's count.
+const extensionTag = "\xff\xff\xff\xff"
+
+// Extension codes whether fields that an older format lacks come next, and returns that. It must
+// stand just before a list. A value without those fields then keeps its encoding, and so its digest.
+func (c *Codec) Extension(present bool) bool {
+	if c.decoding {
+		present = c.err == nil && bytes.HasPrefix(c.buf, []byte(extensionTag))
+	}
+	if present {
+		c.Fixed([]byte(extensionTag))
+	}
+	return present
 }
 
 // Bytes codes a string of at most limit bytes.

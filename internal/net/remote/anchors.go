@@ -5,12 +5,13 @@ import (
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // What anyone may ask in order to check the ledger's committees without trusting the chain key.
 var (
-	Anchor  = peer.Method{ID: 51, Name: "anchor", Lane: peer.Fetch, MaxRequest: small, MaxReply: 4 * small, Public: true}
+	Anchor  = peer.Method{ID: 51, Name: "anchor", Lane: peer.Fetch, MaxRequest: small, MaxReply: 4*small + genesis.MaxSuccessionBytes, Public: true}
 	Steps   = peer.Method{ID: 52, Name: "steps", Lane: peer.Fetch, MaxRequest: small, MaxReply: ledger.MaxPageSteps * 6 * small, Public: true}
 	Lineage = peer.Method{ID: 53, Name: "lineage", Lane: peer.Fetch, MaxRequest: small, MaxReply: ledger.MaxPageSteps*32 + small, Public: true}
 )

@@ -135,12 +135,13 @@ type StatusReply struct {
 	CaughtUp bool   `json:"caught_up"`
 	Behind   bool   `json:"behind,omitempty"` // Height is not to be counted: the node may have held later blocks, or is too old for them
 	Voting   bool   `json:"voting"`
-	Dealing  bool   `json:"dealing"`          // takes deliveries
-	Vault    bool   `json:"vault"`            // holds a vault share
-	Escrow   bool   `json:"escrow,omitempty"` // it missed its handover, and its peers have yet to release its shares
-	Owes     bool   `json:"owes,omitempty"`   // it has lost history, and has not held all its columns since
-	Missing  int    `json:"missing"`          // columns still to fetch, up to a cap
-	Handover string `json:"handover"`         // its phase, and what it waits for
+	Dealing  bool   `json:"dealing"`           // takes deliveries
+	Vault    bool   `json:"vault"`             // holds a vault share
+	Escrow   bool   `json:"escrow,omitempty"`  // it missed its handover, and its peers have yet to release its shares
+	Owes     bool   `json:"owes,omitempty"`    // it has lost history, and has not held all its columns since
+	Joining  bool   `json:"joining,omitempty"` // a decree has added it, and it is in no draw until it holds its columns
+	Missing  int    `json:"missing"`           // columns still to fetch, up to a cap
+	Handover string `json:"handover"`          // its phase, and what it waits for
 
 	LockedOut bool `json:"locked_out"`     // its key is not the one that the ledger lists
 	Full      bool `json:"full,omitempty"` // its disk is so full that it takes no trades
@@ -254,7 +255,7 @@ func (s *StatusReply) Code(c *wire.Codec) {
 	c.U32(&s.Protocol)
 	c.U32(&s.Supports)
 	c.Int(&s.Seat, quorum.MaxSeats)
-	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.Escrow, &s.Owes, &s.LockedOut, &s.Full} {
+	for _, flag := range []*bool{&s.Dealer, &s.CaughtUp, &s.Behind, &s.Voting, &s.Dealing, &s.Vault, &s.Escrow, &s.Owes, &s.Joining, &s.LockedOut, &s.Full} {
 		c.Bool(flag)
 	}
 	c.Int(&s.Missing, 1<<20)

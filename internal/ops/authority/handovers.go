@@ -37,11 +37,13 @@ func (p *Proposal) RenewPin(ctx context.Context, o *status.Observer, before *mem
 	return nil
 }
 
+// CheckVersion reports whether a committee of this version may order the proposal's act.
+func (p *Proposal) CheckVersion(inForce uint32) error {
+	return (&ledger.Decree{Number: p.Decree, Act: p.Act.decrees()}).CheckVersion(inForce)
+}
+
 // AnchorSitting has the proposal anchor the committee that o has surveyed.
 func (p *Proposal) AnchorSitting(ctx context.Context, o *status.Observer) error {
-	if err := (&ledger.Decree{Number: p.Decree, Act: ledger.SetAnchor}).CheckVersion(o.Latest().Version); err != nil {
-		return err
-	}
 	t, err := o.Trail(ctx, nil, math.MaxInt)
 	if err != nil {
 		return err
@@ -63,6 +65,7 @@ func (p *Proposal) carry(t *ledger.Trail) {
 func (plan *Plan) retrace(pin *committee.Summary) error {
 	plan.trail = &ledger.Trail{Verifier: ledger.NewVerifier(plan.genesis)}
 	plan.trail.PinTo(pin)
+	plan.trail.Heed(plan.proposal.Succession)
 	for i, data := range plan.proposal.Handovers {
 		page := new(ledger.Page)
 		err := wire.Unmarshal(data, page)

@@ -18,9 +18,12 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	if p.Roster != before.Number+1 {
 		return nil, fmt.Errorf("roster: it makes number %d, but the one given is number %d; give --roster the one before, or propose again", p.Roster, before.Number)
 	}
+	if err := p.checkSigners(before); err != nil {
+		return nil, err
+	}
 	r := &member.Roster{
 		Ledger: p.Ledger, Number: p.Roster, Cards: slices.Clone(before.Cards), Gateways: before.Gateways, Removed: before.Removed,
-		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Endorsements: p.RosterEndorsements, Flat: !p.InPieces,
+		Pin: before.Pin, PinTimeMs: before.PinTimeMs, Succession: p.Succession, Endorsements: p.RosterEndorsements, Flat: !p.InPieces,
 	}
 	if before.Number > 0 {
 		r.Earlier = append(slices.Clone(before.Earlier), before.Digest())

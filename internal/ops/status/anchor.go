@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -19,6 +20,7 @@ import (
 func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int) (*ledger.Trail, error) {
 	t, goal := &ledger.Trail{Verifier: ledger.NewVerifier(o.Genesis)}, o.verifier.Pin()
 	t.PinTo(pin)
+	t.Heed(o.succession())
 	if err := follow.Retrace(ctx, o.sources(), t, goal.Epoch, limit); err != nil {
 		return nil, err
 	}
@@ -31,12 +33,20 @@ func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int)
 	return t, ctx.Err()
 }
 
+// succession returns the latest that surveys have proven.
+func (o *Observer) succession() genesis.Succession {
+	if r := o.registry.Load(); r != nil {
+		return r.Succession
+	}
+	return nil
+}
+
 func errFork(epoch uint64) error {
 	return code.BadCommittee.Errorf("nodes prove two committees of epoch %d, so keys have been stolen; tell every operator", epoch)
 }
 
 // hasRival reports whether a node proves that the committee before c has sealed another successor. Old voting keys
-// can forge the last step of a walk. It asks one node of each pool of genesis, since c may list the thief's own nodes, until
+// can forge the last step of a walk. It asks the seeds and one node of each pool of genesis, since c may list the thief's own nodes, until
 // more name c than can lie. Silence counts for nothing, so that nodes which have moved hold up no revocation.
 func (o *Observer) hasRival(ctx context.Context, c *ledger.ProvenCommittee) (found bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
@@ -57,7 +67,7 @@ func (o *Observer) hasRival(ctx context.Context, c *ledger.ProvenCommittee) (fou
 		return proven.Hash(), nil
 	}
 	wanted := c.Size().Threshold()
-	search := follow.Search{Sources: follow.Shuffled(remote.Dealers(o.links, o.Genesis.Founders())), Width: wanted, Hedge: retryPause}
+	search := follow.Search{Sources: append(remote.Seeds(o.links, o.seeds), follow.Shuffled(remote.Dealers(o.links, o.Genesis.Founders()))...), Width: wanted, Hedge: retryPause}
 	_ = follow.Ask(ctx, search, successor, func(_ remote.Node, named digest.Hash, err error) (useful, enough bool) {
 		if err != nil {
 			return false, false
@@ -75,7 +85,7 @@ func (o *Observer) AnchorFile(ctx context.Context) (*ledger.AnchorFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &ledger.AnchorFile{Ledger: o.ledger(), Decree: t.Anchor}
+	f := &ledger.AnchorFile{Ledger: o.ledger(), Decree: t.Anchor, Succession: o.succession()}
 	if t.Anchor != nil {
 		f.Lineage, err = o.lineage(ctx, &t.Anchor.Anchor)
 		if err != nil {

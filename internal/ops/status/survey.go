@@ -127,6 +127,7 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 			s.Header = found.Header
 		}
 		o.registry.Store(s.Registry)
+		o.verifier.Heed(s.Registry.Succession)
 	}
 	s.Committee = o.verifier.LatestProven()
 	return s, nil
@@ -175,11 +176,19 @@ func (o *Observer) Block(ctx context.Context, height uint64) (*ledger.Block, err
 	})
 }
 
-// sources returns the dealers, and then the other nodes of genesis and the seeds.
+// pools returns those of the last registry that was proven, or else those of genesis.
+func (o *Observer) pools() [][]committee.Node {
+	if r := o.registry.Load(); r != nil {
+		return r.Pools
+	}
+	return o.Genesis.Pools
+}
+
+// sources returns the dealers, and then the other nodes and the seeds.
 func (o *Observer) sources() []remote.Node {
 	sitting := o.verifier.Latest()
 	var standbys []remote.Node
-	for _, node := range slices.Concat(o.Genesis.Pools...) {
+	for _, node := range slices.Concat(o.pools()...) {
 		if _, seated := sitting.SeatOf(node.Key); !seated {
 			standbys = append(standbys, remote.At(o.links, node))
 		}

@@ -61,7 +61,8 @@ func (a *Authority) Signers(h digest.Hash, endorsements []Endorsement) (count in
 	return count
 }
 
-func (a *Authority) check() error {
+// Check returns the first thing wrong with a, naming its field.
+func (a *Authority) Check() error {
 	if a.Threshold < 1 || a.Threshold > len(a.Keys) || len(a.Keys) > MaxAuthorityKeys {
 		return fmt.Errorf("authority: threshold is %d of %d keys; list at most %d keys and ask for 1 to all of them",
 			a.Threshold, len(a.Keys), MaxAuthorityKeys)

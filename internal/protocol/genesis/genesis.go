@@ -141,7 +141,7 @@ func (g *Genesis) check() error {
 	case !g.numbersFit():
 		return errors.New("authority, grants: a number is negative, or not below 2^53; give a smaller one, or 0 for a grant with no end")
 	}
-	if err := g.Authority.check(); err != nil {
+	if err := g.Authority.Check(); err != nil {
 		return err
 	}
 	if err := g.Registry.Check(); err != nil {

@@ -68,6 +68,16 @@ func (r *Registry) Node(key sign.PublicKey) (node committee.Node, seat int, ok b
 	return committee.Node{}, 0, false
 }
 
+// NodeNamed is Node, by the node's name.
+func (r *Registry) NodeNamed(name string) (node committee.Node, seat int, ok bool) {
+	for seat, pool := range r.Pools {
+		if i := slices.IndexFunc(pool, func(n committee.Node) bool { return n.Name == name }); i >= 0 {
+			return pool[i], seat, true
+		}
+	}
+	return committee.Node{}, 0, false
+}
+
 // Gateway finds a gateway by its identity.
 func (r *Registry) Gateway(key sign.PublicKey) (Gateway, bool) {
 	if i := slices.IndexFunc(r.Gateways, func(g Gateway) bool { return g.Key == key }); i >= 0 {

@@ -114,7 +114,7 @@ func (p *Participant) keepSpare(s *State) {
 	}
 }
 
-// postRekey rekeys once after each draw, and to claim an escrow. It repeats the pending note until the ledger has it.
+// postRekey rekeys once after each draw, to claim an escrow, and to end its joining. It repeats the pending note until the ledger has it.
 func (p *Participant) postRekey(s *State, in Input) {
 	e := s.keys.Entry(p.key.ID)
 	if e == nil || !s.serves(e) {
@@ -127,6 +127,8 @@ func (p *Participant) postRekey(s *State, in Input) {
 	case !p.mayRekey():
 	case unclaimed:
 		p.rekey(s, s.LateOffer(t.seat, &t.secrets.Resharing))
+	case e.Membership == ratchet.Joining && in.Ready && s.wonSeat(e.ID) < 0:
+		p.rekey(s, stocked)
 	case e.Draws < s.drawsEnded() && !in.Busy:
 		p.rekey(s, nil)
 	}

@@ -75,7 +75,10 @@ func (s *State) renewalDue(env Env) bool {
 	if !s.dealsEverySeat() {
 		return s.refreshDue(env)
 	}
-	return s.asked != 0 && env.TimeMs >= s.endedMs+s.rules.RenewalMs
+	if env.TimeMs >= s.endedMs+s.rules.RenewalMs {
+		return s.asked != 0 || s.dealerHasMoved()
+	}
+	return s.lapse == "" && s.dealerHasMoved() // only the authority can cause this, so it need not wait
 }
 
 // settle follows every change, and makes the move that has become legal, if any.
@@ -125,8 +128,8 @@ func (s *State) enter(phase Phase, env Env) { s.phase, s.tickMs, s.waitedMs = ph
 func (s *State) openDraw(env Env) {
 	s.round++
 	s.called, s.dueMs = false, env.TimeMs+s.rules.RoundMs
-	s.attempt = attempt{number: s.number + 1, phase: Drawing, pools: clonePools(env.Pools)}
-	s.keys = s.keys.Renew(idsOf(slices.Concat(s.pools...)))
+	s.attempt = attempt{number: s.number + 1, phase: Drawing, pools: s.drawable(env.Pools)}
+	s.keys = s.keys.Renew(idsOf(slices.Concat(env.Pools...)))
 }
 
 // openRenewal opens a handover to the sitting dealers. A draw in its place would sell a new throw for one request.
@@ -140,7 +143,7 @@ func (s *State) openRenewal(env Env) {
 
 // openKeying opens an attempt whose winners are known.
 func (s *State) openKeying(a attempt, env Env) {
-	a.number = s.number + 1
+	a.number, a.winners = s.number+1, s.readdressed(a.winners)
 	s.attempt, s.keys = a, s.keys.Renew(idsOf(a.winners))
 	s.enter(Keying, env)
 }
@@ -155,7 +158,7 @@ func (s *State) nameWinners() {
 	values := make([]group.Point, len(encoded))
 	group.DecodeEach(encoded, values, make([]bool, len(encoded))) // verified when posted
 	s.seed = s.drawing().Seed(s.partials, values)
-	s.winners, s.pools = draw.Winners(s.seed, s.pools), nil
+	s.winners, s.pools = s.readdressed(draw.Winners(s.seed, s.pools)), nil
 }
 
 // giveUp ends an attempt and leaves the sitting committee in place. The next draw

@@ -50,27 +50,6 @@ func (s *State) KeyEntry(id sign.PublicKey) *ratchet.Entry { return s.keys.Entry
 // NodeKey returns the current key of a node that the ledger lists.
 func (s *State) NodeKey(id sign.PublicKey) sign.PublicKey { return s.keys.Entry(id).Key }
 
-// Replace records that the authority has put node in the place of another. It refuses an
-// ID that was ever listed before.
-func (s *State) Replace(old sign.PublicKey, node committee.Node) error {
-	keys, err := s.keys.Replace(old, node)
-	if err == nil {
-		s.keys = keys
-		s.progress++
-	}
-	return err
-}
-
-// Replaced returns the ID and the address of each node that has been replaced.
-func (s *State) Replaced() (nodes []committee.Node) {
-	for _, e := range s.keys.Entries() {
-		if e.Replaced {
-			nodes = append(nodes, committee.Node{Name: e.Address, Address: e.Address, Key: e.ID})
-		}
-	}
-	return nodes
-}
-
 // Overdue returns the IDs of the nodes that have not rekeyed since the draw before last.
 // An old copy of such a node may still be of use, and if it was a dealer, nothing shows
 // that it has erased its keys.
@@ -91,9 +70,9 @@ func (s *State) drawsEnded() uint64 {
 	return s.round
 }
 
-// serves reports whether a node is in a pool, or has yet to leave a seat that it won before it was replaced.
+// serves reports whether a node is in a pool, or has yet to leave a seat that it won before it was retired.
 func (s *State) serves(e *ratchet.Entry) bool {
-	if !e.Replaced {
+	if e.Membership != ratchet.Retired {
 		return true
 	}
 	_, seated := s.sitting.SeatOf(e.ID)
@@ -127,6 +106,7 @@ func (s *State) applyRekey(r *Rekey, env Env) error {
 		return err
 	}
 	s.keys = keys
+	s.takeStocked(r)
 	s.takeLateOffer(r)
 	seat, offer := s.wonSeat(r.Node), r.Offer()
 	if offer == nil || seat < 0 || s.phase != Keying || s.offered.Has(seat) || !s.fresh(offer) || !offer.proven(s.Scope(), seat) {

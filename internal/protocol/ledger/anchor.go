@@ -38,7 +38,10 @@ func (v *Verifier) CheckAnchor(d *Decree) error {
 	if d.AnchoredEpoch() == 0 {
 		return code.BadCommittee.Errorf("the decree is not an anchor")
 	}
-	if err := v.authority.Verify(d.Digest(v.ledger), d.Endorsements); err != nil {
+	if legacy, retired := v.Retirement(d.Succession); retired && legacy.Anchor != digest.Of(digest.Anchor, &d.Anchor) {
+		return code.BadCommittee.Errorf("the anchor of epoch %d is by keys that the authority has retired, and is not their last", d.AnchoredEpoch())
+	}
+	if err := d.Succession.Verify(v.ledger, v.founding, d.Digest(v.ledger), d.Endorsements); err != nil {
 		return code.BadCommittee.Errorf("the anchor of epoch %d: %v", d.AnchoredEpoch(), err)
 	}
 	return nil
@@ -94,15 +97,17 @@ func (l *Lineage) Code(c *wire.Codec) { wire.List(c, (*[]digest.Hash)(l), math.M
 // An AnchorFile lists a ledger's committees, so that receipts can be held against them with no network.
 // The authority's decree covers the list up to its anchor. Whoever wrote the file checked the rest by seals.
 type AnchorFile struct {
-	Ledger  digest.Hash
-	Decree  *Decree // nil if the ledger had no anchor
-	Lineage Lineage
+	Ledger     digest.Hash
+	Decree     *Decree            // nil if the ledger had no anchor
+	Succession genesis.Succession // the latest that the writer knew
+	Lineage    Lineage
 }
 
 func (f *AnchorFile) Code(c *wire.Codec) {
 	c.Version(1)
 	f.Ledger.Code(c)
 	wire.Optional(c, &f.Decree)
+	f.Succession.CodeAsExtension(c)
 	f.Lineage.Code(c)
 }
 
@@ -121,6 +126,7 @@ func ParseAnchorFile(g *genesis.Genesis, data []byte) (*AnchorFile, error) {
 		f.Code(c)
 		sum.Code(c)
 	}))
+	v.Heed(f.Succession)
 	anchored := f.Decree.AnchoredEpoch()
 	switch {
 	case err != nil || sum != digest.Of(digest.AnchorFile, f):

@@ -33,6 +33,16 @@ func (p *ProvenCommittee) Encode() []byte {
 // HasCommitteeForm reports whether data has the form that Encode gives. It checks no proof.
 func HasCommitteeForm(data []byte) bool { return wire.Unmarshal(data, new(encodedCommittee)) == nil }
 
+// ClaimedMandate returns the mandate in an encoded ProvenCommittee, unchecked, or the zero one if data is none.
+func ClaimedMandate(data []byte) committee.Mandate {
+	var e encodedCommittee
+	var c committee.Committee
+	if wire.Unmarshal(data, &e) != nil || wire.Unmarshal(e.committee, &c) != nil {
+		return committee.Mandate{}
+	}
+	return c.Mandate
+}
+
 // Then returns the committee that a closing block names, given the one that sealed the block.
 func (p *ProvenCommittee) Then(closing *Block) *ProvenCommittee {
 	if p.Proof == nil {

@@ -4,7 +4,6 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/seal"
 )
@@ -20,11 +19,14 @@ type RegistryRecord struct {
 	PoolsDigest digest.Hash
 	genesis.Registry
 	WrittenOff Spans // the positions whose trades the authority has declared lost
+
+	// Succession leads to the authority's present keys. It goes with the pools, and PoolsDigest covers it.
+	Succession genesis.Succession
 }
 
 // WithoutPools returns the short form of the record, which is all that a member needs.
 func (r RegistryRecord) WithoutPools() *RegistryRecord {
-	r.Pools = nil
+	r.Pools, r.Succession = nil, nil
 	return &r
 }
 
@@ -34,7 +36,8 @@ func (r *RegistryRecord) Digest() digest.Hash { return digest.Of(digest.Registry
 // Verify checks that r, with or without its pools, is the record after the block
 // of h. The caller has verified h.
 func (r *RegistryRecord) Verify(h *Header) error {
-	if r.Digest() != h.Registry || len(r.Pools) > 0 && digestPools(r.Pools) != r.PoolsDigest {
+	whole := len(r.Pools) > 0 || len(r.Succession) > 0
+	if r.Digest() != h.Registry || whole && digestPools(r.Pools, r.Succession) != r.PoolsDigest {
 		return code.BadBlock.Errorf("the registry is not the one that block %d names", h.Height)
 	}
 	return nil
@@ -66,8 +69,11 @@ func (v *Verifier) Registry(p *RegistryProof, h *Header) (*Header, error) {
 	return &p.Header, nil
 }
 
-func digestPools(pools [][]committee.Node) digest.Hash {
-	return digest.Of(digest.RegistryPools, (*genesis.Pools)(&pools))
+func digestPools(pools genesis.Pools, s genesis.Succession) digest.Hash {
+	return digest.Of(digest.RegistryPools, wire.Func(func(c *wire.Codec) {
+		s.CodeAsExtension(c)
+		pools.Code(c)
+	}))
 }
 
 func (r *RegistryRecord) Code(c *wire.Codec) {
@@ -75,6 +81,7 @@ func (r *RegistryRecord) Code(c *wire.Codec) {
 	c.U64(&r.Decrees)
 	r.Link.Code(c)
 	r.PoolsDigest.Code(c)
+	r.Succession.CodeAsExtension(c)
 	r.Registry.Code(c)
 	r.WrittenOff.Code(c)
 }

@@ -214,11 +214,11 @@ func TestATableNeverChanges(t *testing.T) {
 	x.rekey()
 	old.Renew([]sign.PublicKey{x.file.ID})
 	heir := committee.Node{Key: sign.NewKey().Public()}
-	replaced, err := old.Replace(x.file.ID, heir)
-	if err != nil || !replaced.Entry(x.file.ID).Replaced || old.Entry(heir.Key) != nil || !bytes.Equal(wire.Marshal(&old), encoded) {
+	replaced, err := old.Mark(Retired, x.file.ID).Move(x.file.ID, "elsewhere:1").List(heir)
+	if err != nil || replaced.Entry(x.file.ID).Membership != Retired || old.Entry(heir.Key) != nil || !bytes.Equal(wire.Marshal(&old), encoded) {
 		t.Fatalf("the old table has changed, or the new one has not: %v", err)
 	}
-	if _, err := replaced.Replace(heir.Key, committee.Node{Key: x.file.ID}); !errors.Is(err, code.BadNote) {
+	if _, err := replaced.List(committee.Node{Key: x.file.ID}); !errors.Is(err, code.BadNote) {
 		t.Fatalf("an ID was listed again: %v", err)
 	}
 	twice := Table{entries: slices.Repeat(old.entries, 2)}

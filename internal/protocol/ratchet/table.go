@@ -20,11 +20,20 @@ const Allowance = 4
 // maxEntries bounds a decoded table. An entry is added only by genesis or a decree.
 const maxEntries = 1 << 20
 
+// A Membership is where a node stands with its pool. Snapshots hold these numbers.
+type Membership uint8
+
+const (
+	Active  Membership = iota
+	Retired            // a decree has taken the node out of its pool
+	Joining            // a decree has added it, and it has yet to say that it holds its seat's columns
+)
+
 // An Entry is what the ledger knows of one node's key.
 type Entry struct {
 	ID, Operator sign.PublicKey
-	Replaced     bool   // a decree has taken the node out of its pool
-	Address      string // as it was listed, which the registry forgets when the node is replaced
+	Membership   Membership
+	Address      string // the latest, which the registry forgets when the node is retired
 
 	Position
 	Key   sign.PublicKey
@@ -67,13 +76,14 @@ func (t Table) List(nodes ...committee.Node) (Table, error) {
 	return next, nil
 }
 
-// Replace lists a node in the place of another.
-func (t Table) Replace(old sign.PublicKey, node committee.Node) (Table, error) {
-	next, err := t.List(node)
-	if err != nil {
-		return t, err
-	}
-	return next.edit([]sign.PublicKey{old}, func(e *Entry) { e.Replaced = true }), nil
+// Mark gives nodes a membership.
+func (t Table) Mark(m Membership, ids ...sign.PublicKey) Table {
+	return t.edit(ids, func(e *Entry) { e.Membership = m })
+}
+
+// Move gives a node another address.
+func (t Table) Move(id sign.PublicKey, address string) Table {
+	return t.edit([]sign.PublicKey{id}, func(e *Entry) { e.Address = address })
 }
 
 // Renew gives nodes a new allowance.
@@ -154,7 +164,10 @@ func (t *Table) Code(c *wire.Codec) {
 func (e *Entry) code(c *wire.Codec) {
 	e.ID.Code(c)
 	e.Operator.Code(c)
-	c.Bool(&e.Replaced)
+	c.U8((*uint8)(&e.Membership))
+	if e.Membership > Joining {
+		c.Fail("a membership of %d", e.Membership)
+	}
 	c.String(&e.Address, committee.MaxText)
 	e.Position.Code(c)
 	e.Key.Code(c)

@@ -24,7 +24,7 @@ type Head struct {
 func headOf(r *Roster, sum logSum) *Head {
 	return &Head{size: sum.size(), root: sum.tree().Root(), roster: Roster{
 		Flat: r.Flat, Ledger: r.Ledger, Number: r.Number, Gateways: r.Gateways, Removed: r.Removed,
-		Pin: r.Pin, PinTimeMs: r.PinTimeMs, Endorsements: r.Endorsements,
+		Pin: r.Pin, PinTimeMs: r.PinTimeMs, Succession: r.Succession, Endorsements: r.Endorsements,
 	}}
 }
 
@@ -47,6 +47,7 @@ func (h *Head) code(c *wire.Codec) {
 	if h.roster.Flat {
 		h.roster.digest.Code(c)
 	}
+	h.roster.Succession.CodeAsExtension(c)
 	wire.List(c, &h.roster.Endorsements, genesis.MaxAuthorityKeys)
 }
 
@@ -60,11 +61,12 @@ func ParseHead(data []byte, g *genesis.Genesis) (*Head, error) {
 	if h.Proven() {
 		h.roster.digest = content
 	}
-	h.key = digest.Sum(digest.RosterHead, content[:], h.roster.digest[:])
+	signers := h.roster.Succession.Digest(h.roster.Ledger)
+	h.key = digest.Sum(digest.RosterHead, content[:], h.roster.digest[:], signers[:])
 	if h.roster.Ledger != g.ID() {
 		return nil, errors.New("the roster is of another ledger")
 	}
-	return h, g.Authority.Verify(h.roster.digest, h.roster.Endorsements)
+	return h, h.roster.Succession.Verify(h.roster.Ledger, g.Authority, h.roster.digest, h.roster.Endorsements)
 }
 
 // Ref returns how decrees and block headers name the roster.
@@ -116,7 +118,7 @@ func (r *Roster) Extend(h *Head, events []byte) (*Roster, error) {
 	}
 	r.next.mu.Lock()
 	defer r.next.mu.Unlock()
-	if made := r.next.roster.Value(); made.Is(h.Ref()) {
+	if made := r.next.roster.Value(); made.Is(h.Ref()) && made.Mandate() == h.roster.Mandate() {
 		return made, nil
 	}
 	next := new(h.roster)

@@ -58,6 +58,7 @@ type Roster struct {
 	Removed      []RemovedGateway      `json:"removed_gateways,omitempty"` // the last that were removed, oldest first
 	Pin          *committee.Summary    `json:"pin,omitempty"`              // a committee that had sat when the roster was made
 	PinTimeMs    uint64                `json:"pin_time_ms,omitempty"`      // when it took its seats
+	Succession   genesis.Succession    `json:"succession,omitempty"`       // leads to the keys of the endorsements
 	Endorsements []genesis.Endorsement `json:"endorsements"`
 
 	// Flat marks the format of protocol version 1, whose digest is one hash of the whole
@@ -120,6 +121,9 @@ func parseRoster(data []byte) (*Roster, error) {
 	}
 	for _, g := range file.Removed {
 		largest = max(largest, g.Until)
+	}
+	for _, t := range file.Succession {
+		largest = max(largest, t.Rosters, uint64(t.To.Threshold))
 	}
 	switch {
 	case err != nil:
@@ -225,7 +229,7 @@ func (r *Roster) verify(g *genesis.Genesis) error {
 	// The endorsements come before the cards, so that damage is not taken for a mistake of the authority.
 	sum := logSum{}.with(r.log())
 	signed := r.digestWith(sum)
-	if err := g.Authority.Verify(signed, r.Endorsements); err != nil {
+	if err := r.Succession.Verify(r.Ledger, g.Authority, signed, r.Endorsements); err != nil {
 		return fmt.Errorf("endorsements: it is damaged, or the authority did not sign it (%v); get a fresh copy", err)
 	}
 	index, err := newIndex(r)
@@ -254,8 +258,11 @@ func (r *Roster) CheckCards() error {
 	return err
 }
 
-// Members counts the cards that are not retired.
+// Members counts the cards that are not retired. A nil roster has none.
 func (r *Roster) Members() (count int) {
+	if r == nil {
+		return 0
+	}
 	for i := range r.Cards {
 		if !r.Cards[i].Retired() {
 			count++

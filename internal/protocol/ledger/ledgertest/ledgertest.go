@@ -32,6 +32,7 @@ type Ledger struct {
 	Authority []*sign.PrivateKey // any two will do
 	Gateway   *sign.PrivateKey
 	Member    *share.Keys
+	Unstocked map[sign.PublicKey]bool // the nodes that lack their columns
 
 	t            testing.TB
 	participants map[sign.PublicKey]*handover.Participant
@@ -145,13 +146,49 @@ func (l *Ledger) Add(p ledger.Proposal) *ledger.Block {
 
 // Decree returns d as the next decree, endorsed. It expires in a day, unless d says when.
 func (l *Ledger) Decree(d ledger.Decree) ledger.Note {
-	d.Number, d.Follows = l.State.Decrees+1, l.State.Link
+	d.Number, d.Follows, d.Succession = l.State.Decrees+1, l.State.Link, l.State.Succession
 	d.ExpiresMs = cmp.Or(d.ExpiresMs, l.nowMs+24*60*60*1000)
 	for _, key := range l.Authority[:2] {
 		d.Endorsements = append(d.Endorsements, genesis.Endorse(key, d.Digest(l.State.Ledger)))
 	}
 	return ledger.Note{Decree: &d}
 }
+
+// Transfer returns the decree that would replace the authority, and its three new keys.
+func (l *Ledger) Transfer() (ledger.Note, []*sign.PrivateKey) {
+	d := ledger.Decree{Act: ledger.ReplaceAuthority, Succession: l.State.Succession}
+	d.Transfer = genesis.Transfer{To: genesis.Authority{Threshold: 2}, Legacy: ledger.LegacyOf(l.State.Tip.Roster, l.State.Anchor)}
+	var heirs []*sign.PrivateKey
+	for i := range 3 {
+		heirs = append(heirs, sign.NewKey())
+		d.Transfer.To.Keys = append(d.Transfer.To.Keys, heirs[i].Public())
+	}
+	for _, key := range l.Authority[:2] {
+		d.Transfer.Endorsements = append(d.Transfer.Endorsements, genesis.Endorse(key, d.SuccessionAfter().Digest(l.State.Ledger)))
+	}
+	return l.Decree(d), heirs
+}
+
+// ReplaceAuthority orders a Transfer, runs the handover that it calls, and returns the retired keys.
+func (l *Ledger) ReplaceAuthority() (retired []*sign.PrivateKey) {
+	note, heirs := l.Transfer()
+	l.Add(ledger.Proposal{Notes: []ledger.Note{note}})
+	l.FinishHandover()
+	retired, l.Authority = l.Authority, heirs
+	return retired
+}
+
+// Newcomer returns a node of an operator of its own, which takes part in handovers once a decree lists it.
+func (l *Ledger) Newcomer(name string) committee.Node {
+	key := sign.NewKey()
+	p, err := handover.NewParticipant(ledger.Rules(l.Genesis), ratchet.First(key), nil, rand.Reader)
+	l.check(err)
+	l.participants[key.Public()], l.files[key.Public()] = p, &files{key: ratchet.First(key).Marshal()}
+	return committee.Node{Name: name, Operator: name, Address: name + ":1", Key: key.Public(), OperatorKey: sign.NewKey().Public()}
+}
+
+// FinishHandover runs a handover that is under way or due.
+func (l *Ledger) FinishHandover() { l.finishHandover() }
 
 // Handover runs the next round's draw and handover.
 func (l *Ledger) Handover() { l.HandoverWithout() }
@@ -164,24 +201,7 @@ func (l *Ledger) HandoverWithout(seats ...int) *ledger.State {
 
 func (l *Ledger) finishHandover(silent ...int) (before *ledger.State) {
 	for epoch, began := l.State.Committee.Epoch, len(l.Blocks); ; {
-		var p ledger.Proposal
-		if tick, due := l.State.Due(l.nowMs); due && len(silent) > 0 {
-			p.Notes = append(p.Notes, tick)
-		}
-		for id, participant := range l.participants {
-			if _, seat, _ := l.Genesis.Node(id); slices.Contains(silent, seat) {
-				continue
-			}
-			in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: true}
-			out := participant.Step(l.State.Handover, in)
-			l.files[id].keep(out)
-			if out.Rekey != nil {
-				out.Notes = append(out.Notes, out.Rekey)
-			}
-			for _, note := range out.Notes {
-				p.Notes = append(p.Notes, ledger.Note{Handover: note})
-			}
-		}
+		p := l.step(silent)
 		if l.State.Committee.Epoch > epoch {
 			return before
 		}
@@ -191,6 +211,36 @@ func (l *Ledger) finishHandover(silent ...int) (before *ledger.State) {
 			l.t.Fatal("the handover does not end")
 		}
 	}
+}
+
+// Rekey orders what the nodes post in two seconds, which is every rekey that is due.
+func (l *Ledger) Rekey() {
+	for range 10 {
+		l.Add(l.step(nil))
+	}
+}
+
+// step returns the notes that are due, but for those of some seats' pools.
+func (l *Ledger) step(silent []int) ledger.Proposal {
+	var p ledger.Proposal
+	if tick, due := l.State.Due(l.nowMs); due && (len(silent) > 0 || l.State.Handover.Status().Phase == handover.Idle) {
+		p.Notes = append(p.Notes, tick)
+	}
+	for id, participant := range l.participants {
+		if _, seat, _ := l.Genesis.Node(id); slices.Contains(silent, seat) {
+			continue
+		}
+		in := handover.Input{NowMs: l.nowMs, CaughtUp: true, Ready: !l.Unstocked[id]}
+		out := participant.Step(l.State.Handover, in)
+		l.files[id].keep(out)
+		if out.Rekey != nil {
+			out.Notes = append(out.Notes, out.Rekey)
+		}
+		for _, note := range out.Notes {
+			p.Notes = append(p.Notes, ledger.Note{Handover: note})
+		}
+	}
+	return p
 }
 
 // Draft returns a new trade.

@@ -48,7 +48,8 @@ var Authority = sign.KeyFromSeed([32]byte{6})
 // A World is a ledger that has reached epoch 1. Its methods are safe for
 // concurrent use, and it is a read.Source.
 type World struct {
-	Protocol uint32 // the version of the committees that Handover makes, if it is to rise
+	Protocol   uint32             // the version of the committees that Handover makes, if it is to rise
+	Succession genesis.Succession // whose mandate those committees hold
 
 	Genesis  *genesis.Genesis
 	Verifier *ledger.Verifier
@@ -153,6 +154,7 @@ func (w *World) HandoverAgo(age time.Duration) {
 	next := &committee.Committee{
 		Version: max(w.Protocol, w.chain.Committee.Version), Epoch: number, Round: number, First: w.chain.Tip.Height + 2,
 		Vault: vault.Commit(f), Draw: vault.Commit(f), // one key serves as both
+		Mandate: w.Succession.Mandate(w.chain.Ledger),
 	}
 	for _, pool := range w.Genesis.Pools {
 		signer, y := sign.NewKey(), group.RandomScalar(crand.Reader)

@@ -1,0 +1,49 @@
+# A consortium that changes
+
+**The problem.** The authority's keys were those of genesis for ever, though their holders will leave. A fifth operator could join only by evicting a node, and a new address meant a new node that fetched the whole history again.
+A trial of the operators' guide at 8315baf found all three.
+
+## Replacing the authority
+
+The ledger's part is easy: a decree by the old keys names the new ones. The hard part is everybody else, who checks rosters and anchors from genesis, often with no network. Two things must hold for them.
+What new keys sign must verify, and what retired keys sign must not.
+
+The first has one answer. Each decree and roster carries the chain of transfers, about 540 bytes each with five holders. It is coded as an extension in front of a list, so nothing that version 1 wrote changes its bytes.
+
+For the second, the attack that matters is this. A member takes any roster that lists the header's digest among its `earlier` ones. Retired keys can list the true digests, change one card, and have one lying gateway serve the result. The member then encrypts to the thief.
+
+| Where a member could learn of a retirement | Verdict |
+|---|---|
+| From a new roster that the replacement makes | The first plan, and wrong. The liar simply serves the forged roster in its place, and that claims to descend from the true one. |
+| From a mark in the roster's digest or number, which headers already hold | A mark that resists grinding takes half of the digest. |
+| From the registry's record, fetched with each roster that is later than the header's | Sound, but it adds a call that can be shed, and nothing keeps the answer over a restart. |
+| **From the committee** | Chosen. Every verifier follows the committees already, and keeps the latest in its checkpoint. It costs 116 bytes and no call. The decree calls a round, so the news takes seconds. |
+
+Only the last was built. Three more rules came from trying to break it.
+
+- **Old numbers are no safer.** Retired keys can sign a roster 4 of any content, when their last was 9. So a roster of theirs counts only if a header or the transfer names it. Otherwise the member fetches the one in force.
+- **The longest succession must not win.** The first version kept whichever mandate had more transfers. A thief of the old keys can make up any number, and a member that had cached one would have refused the true heirs for good. A succession now counts only if it goes on from the committee's.
+- **The heirs sign too.** A key that nobody holds would end the authority, so `apply` wants a threshold of the new keys. The ledger does not, since the old keys could as well hand over to a thief.
+
+**What is left.** Whoever knows only genesis cannot know of a retirement: `sealed verify` without `--anchor`, and a newcomer until its first committee. A transfer that is signed and never ordered looks true to clients until another is ordered.
+
+## Adding and retiring nodes
+
+A winner already offered keys only once it held its columns, so safety did not need more. But a newcomer fetches for days, and would count among the 21 in every round that it won. Worse, retiring its pool mates would leave the seat's columns nowhere.
+
+| Option | Verdict |
+|---|---|
+| A second decree, once the operator says that the node is stocked | Two ceremonies for each node, on nobody's proof. |
+| The node's first rekey is the sign | A node that waits for a lost batch would never replace its key. |
+| **A rekey with a one-byte payload** | Chosen. It needs no new note, signature or room on the agenda. |
+
+It is the node's own word. A liar that says so early is a faulty node, and counts as one. `propose retire-node` also asks the nodes that would be left, because the ledger knows only that they once held their columns.
+
+`replace-node` may still leave a pool with only its heir, since a stolen operator's key cannot wait for days. That heir is drawn, and offers no keys until it is stocked.
+
+## Moving a node
+
+A committee holds its dealers' addresses, and never changes. The first idea was a table of forwardings in every node, gateway and command. A node that is behind would then override the fresh addresses of a proven committee with its own stale ones.
+So a dealer's move opens a renewal instead: the same dealers, the new address, and no new draw to be bought. Nobody needed new code to dial it. In simulation each of four dealers moved in turn (`TestEveryDealerMoves`).
+
+The operator signs nothing for a move. Its descriptor cannot change, because the key that enlisted the node is long destroyed, and links are pinned to keys, so a false address costs only that node's presence.
