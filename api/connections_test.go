@@ -1,14 +1,11 @@
 package api
 
 import (
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
@@ -169,49 +166,5 @@ func TestIdleConnectionsGoBeforeOneWithHundredsOfTrades(t *testing.T) {
 		if hungUp(c) {
 			t.Errorf("a connection with %d trades in flight was closed, and %d idle ones were kept", c.calls.Load(), cs.Count()-1)
 		}
-	}
-}
-
-// A rush is a listener at which so many callers are waiting. Each shows its token before the next is accepted.
-type rush struct {
-	net.Listener
-	set    *Connections
-	left   int
-	member func(caller int) *sign.PublicKey
-}
-
-func (r *rush) Addr() net.Addr { return new(net.TCPAddr) }
-func (r *rush) Close() error   { return nil }
-
-func (r *rush) Accept() (net.Conn, error) {
-	for c := range r.set.all.Range {
-		c.(*conn).member.CompareAndSwap(nil, r.member(r.left))
-	}
-	if r.left == 0 {
-		return nil, net.ErrClosed
-	}
-	r.left--
-	near, _ := net.Pipe()
-	return near, nil
-}
-
-func TestOnlyMembersWhoPutEachOtherOutWaitToConnect(t *testing.T) {
-	const limit = 256
-	for name, c := range map[string]struct {
-		member      func(caller int) *sign.PublicKey
-		least, most time.Duration
-	}{
-		"members":    {func(i int) *sign.PublicKey { return &sign.PublicKey{byte(i), byte(i >> 8)} }, turnoverTime/2 - time.Second, turnoverTime / 2},
-		"one member": {func(int) *sign.PublicKey { return &sign.PublicKey{1} }, 0, 0},
-		"strangers":  {func(int) *sign.PublicKey { return nil }, 0, 0},
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			server, began := NewServer(sign.NewKey(), fixedStatus{}, nil, slog.New(slog.DiscardHandler)), time.Now()
-			server.Connections.maxCount = limit
-			Serve(server, &rush{set: server.Connections, left: limit * 3 / 2, member: c.member})
-			if took := time.Since(began); took < c.least || took > c.most {
-				t.Errorf("%s: half as many again as fit were let in within %v, not %v to %v", name, took, c.least, c.most)
-			}
-		})
 	}
 }

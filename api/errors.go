@@ -44,6 +44,9 @@ func received(err error, address string) error {
 	if refusal, ok := errors.AsType[framesRefusal](err); ok {
 		return refusal.error
 	}
+	if errors.Is(err, ErrDeclined) {
+		return ErrDeclined
+	}
 	e, ok := errors.AsType[*connect.Error](err)
 	if ok {
 		for _, detail := range e.Details() {

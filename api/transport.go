@@ -44,8 +44,9 @@ type transport struct {
 
 // A link is a connection of frames, from the time when it is dialled.
 type link struct {
-	calls  int // under the transport's lock
-	cancel context.CancelFunc
+	calls    int // under the transport's lock
+	cancel   context.CancelFunc
+	fallback bool
 
 	opened chan struct{} // is closed once one of the next two is set
 	client *frames.Client
@@ -83,10 +84,10 @@ func (t *transport) acquire(ctx context.Context) (*link, error) {
 	t.mu.Lock()
 	i := slices.IndexFunc(t.links, func(l *link) bool { return l.calls < callsPerLink })
 	if i < 0 {
-		// The dial outlives this call, so that a slow handshake need not be begun again by the next.
+		// Unless it is a fallback, the dial outlives this call, so that a slow handshake need not be begun again by the next.
 		dialling, cancel := context.WithCancel(context.Background())
 		i = len(t.links)
-		t.links = append(t.links, &link{cancel: cancel, opened: make(chan struct{})})
+		t.links = append(t.links, &link{cancel: cancel, fallback: isFallback(ctx), opened: make(chan struct{})})
 		go t.open(dialling, t.links[i])
 	}
 	l := t.links[i]
@@ -111,11 +112,25 @@ func (t *transport) release(l *link) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l.calls--
+	select {
+	case <-l.opened:
+	default:
+		if l.fallback && l.calls == 0 {
+			t.dropLocked(l)
+		}
+	}
 }
 
 func (t *transport) open(ctx context.Context, l *link) {
 	defer close(l.opened)
-	conn, err := t.connect(ctx, allProtocols)
+	protocols := allProtocols
+	if l.fallback {
+		protocols = append(slices.Clip(protocols), fallbackProtocol)
+	}
+	conn, err := t.connect(ctx, protocols)
+	if l.fallback && declined(err) {
+		err = ErrDeclined
+	}
 	if err != nil {
 		l.err = err
 		t.drop(l)
@@ -133,6 +148,10 @@ func (t *transport) open(ctx context.Context, l *link) {
 func (t *transport) drop(l *link) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.dropLocked(l)
+}
+
+func (t *transport) dropLocked(l *link) {
 	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
 	l.cancel()
 }

@@ -20,8 +20,9 @@ const (
 	hedgeGrowth = 3
 	// maxHedgeDelay is the longest wait for a hedge, in multiples of the Patience. A call so reaches 15 gateways in a minute.
 	maxHedgeDelay = 4
-	// detourDelay is how long a call bears full gateways for each token that has been spent, in multiples of the Patience.
-	detourDelay = 14
+	// shedPatience is for how long a call that is shed dials only fallbacks, in multiples of the Patience. An honest
+	// gateway has room for it by then. After that the call dials as any member does, which no gateway declines.
+	shedPatience = 15
 	// medianStep is the factor by which the usual time of a call moves with each one.
 	medianStep = 1.125
 )
@@ -82,6 +83,8 @@ func (m *Member) raceOver(lanes []lane, p policy, now time.Time) *race {
 type lane struct {
 	*gateway
 	running  bool
+	fallback bool // its attempt was begun while another gateway might yet serve the call
+	hedge    bool // it was begun beside another
 	began    time.Time
 	err      error // of its last attempt
 	closedBy error // what last closed its window while the call waited
@@ -126,12 +129,23 @@ func (r *race) start(now time.Time) *lane {
 		if full {
 			r.hedges++
 		}
+		l.fallback, l.hedge = l != &r.lanes[0] && r.hopeful(now), full
 		l.running, l.began = true, now
 		l.health[r.duty].begin()
 		r.windows.begin(l.gateway, now)
 		return l
 	}
 	return nil
+}
+
+// hopeful reports whether some gateway has treated the call as an honest one does when the whole ledger is slow.
+func (r *race) hopeful(now time.Time) bool {
+	return slices.ContainsFunc(r.lanes, func(l lane) bool {
+		if l.running {
+			return now.Sub(l.began) < stuckAfter*r.patience
+		}
+		return shed(r.obstacle(&l, now)) && now.Sub(r.began) < shedPatience*r.patience
+	})
 }
 
 // doubt ranks a gateway for a hedge, by what other calls have seen of it since this one began. Calls that
@@ -203,7 +217,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	met := func(c code.Code) bool {
 		return slices.ContainsFunc(r.lanes, func(l lane) bool { return code.Of(r.obstacle(&l, now)) == c })
 	}
-	further := next.began.IsZero() && next != &r.lanes[0]
+	further := next.began.IsZero() && next != &r.lanes[0] || declined(next.err)
 	switch {
 	case hedge && r.outrun(next):
 		return true
@@ -212,7 +226,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && met(code.Overloaded):
-		return r.windows.shedding(next.gateway) || r.worthADetour(now) && r.spend(0, now)
+		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now)
 	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
@@ -229,14 +243,11 @@ func (r *race) outrun(next *lane) bool {
 	})
 }
 
-// worthADetour reports whether the gateways that are full keep the call waiting long enough to try one more.
-// Each token that has not come back is a sign that all are full, and a detour then only adds a handshake to their load.
-func (r *race) worthADetour(now time.Time) bool {
-	spent := budgetReserve - r.ledger.budget.balance(now)
-	bearable := r.began.Add(time.Duration(math.Round(spent)) * detourDelay * r.patience)
-	return !slices.ContainsFunc(r.lanes, func(l lane) bool {
-		return code.Of(r.obstacle(&l, now)) == code.Overloaded && later(r.opensAt(&l), now).Before(bearable)
-	})
+// detourAt returns when the call may leave gateways that are full for one more. Each token
+// that has not come back is a sign that all are full, and makes it wait three times as long.
+func (r *race) detourAt(now time.Time) time.Time {
+	spent := math.Round(budgetReserve - r.ledger.budget.balance(now))
+	return r.began.Add(time.Duration(float64(r.patience) * (math.Pow(hedgeGrowth, spent) - 1) / 4))
 }
 
 // blackout reports whether calls are usually prompt, and yet none has been served since this one began. Gateways
@@ -306,6 +317,9 @@ func (r *race) failed(l *lane, err error, now time.Time) {
 	l.err = err
 	if err == errAgain {
 		return
+	}
+	if declined(err) && l.hedge {
+		r.hedges--
 	}
 	if errors.Is(err, code.Unavailable) {
 		l.unavailable = true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/diff"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 )
 
@@ -34,7 +35,8 @@ type spell struct {
 	FromMs       int `json:"from_ms"`
 	TakesMs      int `json:"takes_ms"`
 	Code         code.Code
-	RetryAfterMs int `json:"retry_after_ms"`
+	RetryAfterMs int  `json:"retry_after_ms"`
+	Declines     bool // fallbacks
 }
 
 type tracedCall struct {
@@ -55,6 +57,8 @@ func (s *story) step(c *tracedCall, ms int, trace *strings.Builder) bool {
 	for _, a := range c.attempts {
 		switch {
 		case !ended(a):
+		case a.Declines && a.lane.fallback:
+			c.failed(a.lane, api.ErrDeclined, now)
 		case a.Code == "":
 			c.won(a.lane, now)
 			c.end(now)
@@ -76,7 +80,8 @@ func (s *story) step(c *tracedCall, ms int, trace *strings.Builder) bool {
 			}
 		}
 		c.attempts = append(c.attempts, tracedAttempt{present, l, ms + present.TakesMs})
-		fmt.Fprintf(trace, "%d ms: call %d to gateway %d, leaving %.2f\n", ms, c.number, l.rank, c.ledger.budget.balance(now))
+		as := map[bool]string{true: " as a fallback"}[l.fallback]
+		fmt.Fprintf(trace, "%d ms: call %d to gateway %d%s, leaving %.2f\n", ms, c.number, l.rank, as, c.ledger.budget.balance(now))
 	}
 	return false
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 )
 
@@ -62,10 +63,13 @@ func faulty(err error) bool {
 	return false
 }
 
-// shed reports whether a gateway has turned a call away for want of room.
+// declined reports whether a gateway has turned away a fallback's handshake.
+func declined(err error) bool { return errors.Is(err, api.ErrDeclined) }
+
+// shed reports whether a gateway has received a call, and turned it away for want of room.
 func shed(err error) bool {
 	c := code.Of(err)
-	return c == code.Overloaded || c == code.Throttled
+	return c == code.Overloaded && !declined(err) || c == code.Throttled
 }
 
 // verdict returns the refusal that ends the race, if no gateway is left to gainsay it.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,8 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 		api.OpenToBrowsers(server, b.Certificate, b.Origins)
 		start("browsers", server, listener)
 	}
-	start("members", api.NewServer(g.Key, service, g.gate, g.Log), pinned)
+	server := api.NewServer(g.Key, service, g.gate, g.Log)
+	server.DelayFallbacks(func() time.Duration { return time.Duration(g.limiters.fallbackWait.Load()) })
+	start("members", server, pinned)
 	return servers.Wait()
 }

@@ -4,19 +4,25 @@ import dns from "node:dns";
 import { once } from "node:events";
 import net, { isIP, type Socket } from "node:net";
 import { connect, type TLSSocket } from "node:tls";
+import { DECLINED } from "./gateway.js";
 
 const HANDSHAKE_TIMEOUT_MS = 10_000;
 // The head start that each of a name's addresses has over the next.
 const HEDGE_DELAY_MS = 250;
 
-/** Returns a connection to the holder of an Ed25519 key, which is given in hexadecimal. */
-export async function dial(host: string, port: number, key: string): Promise<TLSSocket> {
+/**
+ * Returns a connection to the holder of an Ed25519 key, which is given in hexadecimal.
+ * With a signal it dials a fallback, which the gateway may delay or decline, and hangs up at that signal.
+ */
+export async function dial(host: string, port: number, key: string, fallback?: AbortSignal): Promise<TLSSocket> {
   // The lookup of a name is not timed. Node runs two at once, and each takes 5 s if a name server is dead.
   const addresses = await lookUp(host);
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(new Error("the handshake timed out")), HANDSHAKE_TIMEOUT_MS);
+  const signal = fallback ? AbortSignal.any([timeout.signal, fallback]) : timeout.signal;
   try {
-    return await secure(await connectToAny(addresses, port, timeout.signal), host, key, timeout.signal);
+    signal.throwIfAborted();
+    return await secure(await connectToAny(addresses, port, signal), host, key, signal, !!fallback);
   } catch (err) {
     throw timeout.signal.reason ?? err;
   } finally {
@@ -63,11 +69,12 @@ async function connectToAny(addresses: string[], port: number, signal: AbortSign
   }
 }
 
-async function secure(plain: Socket, host: string, key: string, signal: AbortSignal): Promise<TLSSocket> {
+async function secure(plain: Socket, host: string, key: string, signal: AbortSignal, fallback: boolean): Promise<TLSSocket> {
   const socket = connect({
     socket: plain,
     // A proxy may route by the server name, which is never an IP address and has no final dot (RFC 6066).
     servername: isIP(host) ? undefined : host.replace(/\.$/, ""),
+    ALPNProtocols: fallback ? ["http/1.1", "sealed-fallback"] : undefined,
     minVersion: "TLSv1.3",
     // This skips the chain of certificates alone. The handshake still proves possession of the key.
     rejectUnauthorized: false,
@@ -83,6 +90,6 @@ async function secure(plain: Socket, host: string, key: string, signal: AbortSig
     return socket;
   } catch (err) {
     socket.destroy();
-    throw err;
+    throw fallback && (err as NodeJS.ErrnoException).code === "ECONNRESET" ? DECLINED : err;
   }
 }

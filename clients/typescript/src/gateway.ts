@@ -24,12 +24,18 @@ const MAX_RETRY_AFTER_MS = 30_000;
 export interface Route {
   url: string;
   fetch?: typeof fetch;
+  /** Takes the place of fetch for a call that goes to this gateway only because another is slow or full. */
+  fallback?: typeof fetch;
 }
+
+/** Ends a call whose fallback the gateway has declined (docs/spec/overload.md). Nothing of the call was sent. */
+export const DECLINED = new SealedError("overloaded", "the gateway has no room for the members of others");
 
 export class Gateway {
   readonly name: string;
   readonly #key: Bytes;
   readonly #client: Client<typeof GatewayService>;
+  readonly #fallback: Client<typeof GatewayService>;
   readonly #tokens = new WeakMap<Keys, { expires: number; header: string }>();
   /** Bytes of answers, whole or not. */
   #received = 0;
@@ -40,18 +46,23 @@ export class Gateway {
     route: Route,
   ) {
     [this.name, this.#key] = [listing.name, unhex(listing.key)];
-    const transport = createConnectTransport({
-      baseUrl: route.url,
-      useBinaryFormat: true,
-      defaultTimeoutMs: CALL_TIMEOUT_MS,
-      fetch: async (url, init) =>
-        bounded(String(url), await (route.fetch ?? fetch)(url, { ...init, redirect: "error" }), (bytes) => (this.#received += bytes)),
-    });
-    this.#client = createClient(GatewayService, transport);
+    const clientOver = (post?: typeof fetch) =>
+      createClient(
+        GatewayService,
+        createConnectTransport({
+          baseUrl: route.url,
+          useBinaryFormat: true,
+          defaultTimeoutMs: CALL_TIMEOUT_MS,
+          fetch: async (url, init) =>
+            bounded(String(url), await (post ?? fetch)(url, { ...init, redirect: "error" }), (bytes) => (this.#received += bytes)),
+        }),
+      );
+    this.#client = clientOver(route.fetch);
+    this.#fallback = route.fallback ? clientOver(route.fallback) : this.#client;
   }
 
   /** The gateway's service, in a member's name, until the signal. Every failure is a SealedError. No response is given once checkTime throws. */
-  as(keys: Keys, signal: AbortSignal, checkTime = () => {}) {
+  as(keys: Keys, signal: AbortSignal, checkTime = () => {}, fallback = false) {
     const call = <Request, Response>(method: (request: Request, options: object) => Promise<Response>) => {
       return (request: Request, timeoutMs?: number, until = signal) =>
         method(request, { signal: until, timeoutMs, headers: { Authorization: this.#token(keys) } }).then(
@@ -71,7 +82,7 @@ export class Gateway {
         return call(method)(request, 0, AbortSignal.any([signal, silent.signal])).finally(() => clearInterval(watch));
       };
     };
-    const { submit, lookup, committee, blocks, read, registry, tip, roster } = this.#client;
+    const { submit, lookup, committee, blocks, read, registry, tip, roster } = fallback ? this.#fallback : this.#client;
     return {
       gateway: this.name,
       checkTime,
@@ -113,6 +124,7 @@ const sanitize = (text: string) =>
 
 function refuse(cause: unknown): never {
   const err = ConnectError.from(cause);
+  if (err.cause === DECLINED) throw DECLINED;
   const [refusal] = err.findDetails(RefusalSchema);
   const code = sanitize(refusal?.code || "unavailable");
   throw new SealedError(

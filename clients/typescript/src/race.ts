@@ -2,7 +2,8 @@
 // Go's client/race.go has the same rules, and client/testdata/traces.txt holds both to them.
 
 import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
-import { MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
+import { DECLINED } from "./gateway.js";
+import { isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
 import { SealedError } from "./wire.js";
 
 export interface Policy {
@@ -20,13 +21,18 @@ const NO_ANSWER = new SealedError("unavailable", "no answer in time");
 
 /** How many times longer a hedge waits for each token that has been spent. */
 const HEDGE_GROWTH = 3;
-/** How long a call bears full gateways for each token that has been spent, in multiples of promptMs. */
-const DETOUR_DELAY = 14;
+/** For how long a call dials only fallbacks beside a gateway that is silent, or has shed it, in multiples of promptMs. */
+const SILENCE_PATIENCE = 5;
+const SHED_PATIENCE = 15;
 
 /** One gateway's part in a call. */
 export interface Lane {
   standing: Standing;
   running: boolean;
+  /** Whether its attempt was begun while another gateway might yet serve the call. */
+  fallback?: boolean;
+  /** Whether it was begun beside another. */
+  hedge?: boolean;
   began: number;
   /** Of its last attempt. */
   error?: SealedError;
@@ -90,11 +96,22 @@ export class Race {
       const paid = this.#pay(lane, hedge, now);
       if (!paid) continue;
       if (hedge) this.#hedges++;
+      [lane.fallback, lane.hedge] = [lane !== this.#lanes[0] && this.#hopeful(now), hedge];
       [lane.running, lane.began] = [true, now];
       lane.standing.begin(now);
       return lane;
     }
     return undefined;
+  }
+
+  /** Reports whether some gateway has treated the call as an honest one does when the whole ledger is slow. */
+  #hopeful(now: number): boolean {
+    const { promptMs } = this.pace.budget;
+    return this.#lanes.some((lane) => {
+      if (lane.running) return now - lane.began < SILENCE_PATIENCE * promptMs;
+      const error = obstacle(lane, now);
+      return !!error && isShed(error) && now - this.#began < SHED_PATIENCE * promptMs;
+    });
   }
 
   /**
@@ -130,9 +147,9 @@ export class Race {
       return this.#outrun(next) || this.#spend(0, now) || (this.#blackout && budget.trickle(duty, MAX_HEDGE_DELAY * budget.promptMs, now));
     }
     if (next.standing.standsIn(now)) return true;
-    const further = next.began === -Infinity && next !== this.#lanes[0];
+    const further = (next.began === -Infinity && next !== this.#lanes[0]) || next.error === DECLINED;
     const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
-    if (met("overloaded")) return next.standing.shedding || (this.#worthADetour(now) && this.#spend(0, now));
+    if (met("overloaded")) return next.standing.shedding || (now >= this.#detourAt(now) && this.#spend(0, now));
     if (!met("unavailable") && next.error?.code !== "unavailable") return true;
     return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
   }
@@ -143,13 +160,12 @@ export class Race {
   }
 
   /**
-   * Reports whether the gateways that are full keep the call waiting long enough to try one more. Each token that
-   * has not come back is a sign that all are full, and a detour then only adds a handshake to their load.
+   * Returns when the call may leave gateways that are full for one more. Each token
+   * that has not come back is a sign that all are full, and makes it wait three times as long.
    */
-  #worthADetour(now: number): boolean {
+  #detourAt(now: number): number {
     const { budget } = this.pace;
-    const bearable = this.#began + Math.round(RESERVE - budget.balance(now)) * DETOUR_DELAY * budget.promptMs;
-    return !this.#lanes.some((lane) => obstacle(lane, now)?.code === "overloaded" && Math.max(opensAt(lane), now) < bearable);
+    return this.#began + (budget.promptMs * (HEDGE_GROWTH ** Math.round(RESERVE - budget.balance(now)) - 1)) / 4;
   }
 
   #spend(keep: number, now: number): boolean {
@@ -190,6 +206,7 @@ export class Race {
     this.#stop(lane, error, now);
     lane.error = error;
     if (error === AGAIN) return;
+    if (error === DECLINED && lane.hedge) this.#hedges--;
     if (this.#refuses(lane) && now - lane.began < this.pace.budget.promptMs) {
       this.pace.budget.credit(this.#spent, now); // it is a prompt answer too
       this.#spent = 0;

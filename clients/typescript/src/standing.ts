@@ -1,7 +1,7 @@
 // What one kind of call has learned of the gateways. It reads no clock: times are given, in milliseconds.
 
 import type { Duty, RetryBudget } from "./budget.js";
-import type { Gateway } from "./gateway.js";
+import { DECLINED, type Gateway } from "./gateway.js";
 import type { SealedError } from "./wire.js";
 
 /** How long a call bears on the order of the gateways. For as long, dealers that made one fail can know the member by that. */
@@ -14,8 +14,8 @@ const MEDIAN_STEP = 1.125;
 const SHEDS = ["overloaded", "throttled"];
 const FAULTS = ["unavailable", "internal", "bad_receipt", "bad_block", "bad_batch", "bad_committee", "stale_committee"];
 
-/** Reports whether a gateway has turned a call away for want of room. */
-export const isShed = ({ code }: SealedError) => SHEDS.includes(code);
+/** Reports whether a gateway has received a call, and turned it away for want of room. */
+export const isShed = (error: SealedError) => SHEDS.includes(error.code) && error !== DECLINED;
 
 /** How an attempt ended. One that was abandoned says nothing of its gateway. */
 export type Outcome = "served" | "abandoned" | SealedError;

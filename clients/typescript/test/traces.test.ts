@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { RetryBudget } from "../src/budget.js";
-import type { Gateway } from "../src/gateway.js";
+import { DECLINED, type Gateway } from "../src/gateway.js";
 import { type Lane, Race } from "../src/race.js";
 import { Pace, Standing } from "../src/standing.js";
 import { SealedError } from "../src/wire.js";
@@ -14,6 +14,7 @@ interface Spell {
   takes_ms: number;
   code?: string;
   retry_after_ms?: number;
+  declines?: boolean;
 }
 
 interface Story {
@@ -44,8 +45,9 @@ function play(story: Story): string {
   const step = (call: Call, now: number): boolean => {
     const { race } = call;
     for (const { lane, spell } of call.attempts.filter(({ endsAt }) => endsAt <= now)) {
-      if (!spell.code) return (race.won(lane, now), race.end(now), false);
-      race.failed(lane, new SealedError(spell.code, "", spell.retry_after_ms), now);
+      if (spell.declines && lane.fallback) race.failed(lane, DECLINED, now);
+      else if (spell.code) race.failed(lane, new SealedError(spell.code, "", spell.retry_after_ms), now);
+      else return (race.won(lane, now), race.end(now), false);
     }
     call.attempts = call.attempts.filter(({ endsAt }) => endsAt > now);
     if (now >= call.deadline || race.verdict()) return (race.end(now), false);
@@ -54,7 +56,7 @@ function play(story: Story): string {
     const gateway = standings.indexOf(lane.standing);
     const spell = story.gateways[gateway].filter(({ from_ms }) => from_ms <= now).at(-1)!;
     call.attempts.push({ lane, endsAt: now + spell.takes_ms, spell });
-    trace += `${now} ms: call ${call.number} to gateway ${gateway}, leaving ${budget.balance(now).toFixed(2)}\n`;
+    trace += `${now} ms: call ${call.number} to gateway ${gateway}${lane.fallback ? " as a fallback" : ""}, leaving ${budget.balance(now).toFixed(2)}\n`;
     return true;
   };
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -27,6 +28,7 @@ const (
 type PreemptiveLimiter struct {
 	Limiter
 	table   []atomic.Pointer[Hold] // at most half full
+	filled  []atomic.Uint64        // a bit for each slot, since the table is nearly empty when the limiter is small
 	entered atomic.Uint64
 	draws   atomic.Uint64
 	seed    uint64
@@ -53,6 +55,7 @@ type Hold struct {
 // NewPreemptiveLimiter returns a limiter of so many places, which must not be resized to more.
 func NewPreemptiveLimiter(places int) *PreemptiveLimiter {
 	r := &PreemptiveLimiter{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
+	r.filled = make([]atomic.Uint64, (len(r.table)+63)/64)
 	r.Resize(places, Patience)
 	return r
 }
@@ -68,6 +71,7 @@ func (r *PreemptiveLimiter) Admit(s *Share, places int, call Call) *Hold {
 	for {
 		h.slot = r.scatter()
 		if r.table[h.slot].CompareAndSwap(nil, h) {
+			r.filled[h.slot/64].Or(1 << (h.slot % 64))
 			return h
 		}
 	}
@@ -88,16 +92,8 @@ func (r *PreemptiveLimiter) seize(s *Share, places int) bool {
 
 // victim returns the oldest call of the largest holder in a sample, if that holds more than least.
 func (r *PreemptiveLimiter) victim(least int64) (victim *Hold) {
-	slot, seen := r.scatter(), 0
-	for range r.table {
-		slot++
-		if slot == len(r.table) {
-			slot = 0
-		}
-		h := r.table[slot].Load()
-		if h == nil {
-			continue
-		}
+	seen := 0
+	for h := range r.holds {
 		held := h.share.held.Load()
 		if (held > least || held == least && victim != nil && h.number < victim.number) && h.call.Preemptible() {
 			victim, least = h, held
@@ -108,6 +104,20 @@ func (r *PreemptiveLimiter) victim(least int64) (victim *Hold) {
 		}
 	}
 	return victim
+}
+
+// holds yields the calls in the table, from a slot at random on.
+func (r *PreemptiveLimiter) holds(yield func(*Hold) bool) {
+	first := r.scatter()
+	for i := range r.filled {
+		word := (first/64 + i) % len(r.filled)
+		for set := bits.RotateLeft64(r.filled[word].Load(), -first); set != 0; set &= set - 1 {
+			h := r.table[64*word+(first+bits.TrailingZeros64(set))%64].Load()
+			if h != nil && !yield(h) {
+				return
+			}
+		}
+	}
 }
 
 // scatter returns a slot at random, without the lock of a shared generator.
@@ -136,6 +146,7 @@ func (h *Hold) Grow(places int) bool {
 func (h *Hold) Release() bool {
 	places := h.places.Swap(0)
 	if places > 0 {
+		h.limiter.filled[h.slot/64].And(^(1 << (h.slot % 64)))
 		h.limiter.table[h.slot].Store(nil)
 		h.limiter.Leave(h.share, int(places))
 	}
