@@ -196,3 +196,30 @@ func TestLookUpsOfRecentTradesYieldToo(t *testing.T) {
 		}
 	})
 }
+
+func TestAFallbackWaitsOnlyWhileTradesAreLateHereToo(t *testing.T) {
+	d, now := newLimiters(nil), time.Now()
+	after := func(ticks int, quorate bool, oldest time.Duration) time.Duration {
+		for range ticks {
+			now = now.Add(admission.Tick)
+			d.window.Answered(100, time.Millisecond)
+			d.adjust(quorate, oldest, now)
+		}
+		return time.Duration(d.fallbackWait.Load())
+	}
+	if wait := after(8, true, 300*time.Millisecond); wait != 0 {
+		t.Errorf("while trades are prompt it waits %v", wait)
+	}
+	if wait := after(1, true, time.Second); wait < time.Second/2 || wait > 2*time.Second {
+		t.Errorf("while trades take a second it waits %v", wait)
+	}
+	if wait := after(1, true, 2*admission.Patience); wait != api.DeclineFallbacks {
+		t.Errorf("in an overload it waits %v", wait)
+	}
+	if wait := after(1, false, 2*admission.Patience); wait != 0 {
+		t.Errorf("without a quorum it waits %v", wait)
+	}
+	if wait := after(16, true, 100*time.Millisecond); wait != 0 {
+		t.Errorf("4 s after the overload it waits %v", wait)
+	}
+}
