@@ -33,10 +33,11 @@ type devUp struct {
 	Round    time.Duration `default:"15m" help:"How long a committee sits."`
 	Office   bool          `default:"true" negatable:"" help:"Start a settlement office, which rebuilds every trade."`
 	Timeout  time.Duration `default:"5m" help:"How long to wait."`
+	devnet.Archiving
 }
 
 func (c *devUp) options() devnet.Options {
-	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round, Office: c.Office}
+	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round, Office: c.Office, Archiving: c.Archiving}
 }
 
 func (c *devUp) Validate() error { return c.options().Check() }

@@ -21,6 +21,8 @@ import (
 	"tidewater.example/sealed/internal/lab/workload"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/volume"
 )
 
 // tappedTrades is about how many trades of a run have their traffic kept.
@@ -196,6 +198,10 @@ func (e *Experiment) suspects(ctx context.Context, h *history.History, order *ch
 		s := &check.Suspect{
 			Name: p.Name, Data: dataDir(c, p), KeyFile: c.KeyPath(p), Log: c.LogPath(p), Vigil: tap.Vigil(tapDir(c, p)),
 			Lied: h.Lied(p.Name), Sound: h.Sound(p.Name), LostDisk: lostDisk(h, p.Name), Killed: killed(h, p.Name), Usurped: usurped(h, order, p.Name),
+		}
+		s.OpenArchives = func(catalogue *volume.Catalogue) *cold.Reader {
+			archives, _ := c.Archives(p) // with none, every read fails
+			return cold.NewReader(c.Genesis, catalogue, archives...)
 		}
 		if s.Lives, err = tap.Lives(tapDir(c, p)); err == nil {
 			s.Metrics, suspects = metrics(ctx, p), append(suspects, s)

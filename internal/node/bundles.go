@@ -130,15 +130,15 @@ func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Co
 }
 
 func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
-	release, err := sv.lookBack(ctx, from)
+	p, release, err := sv.lookBackAt(ctx, from, sv.anyArchived(*ids...))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	var reply remote.ColumnList
 	bytes := 0
-	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes; i++ {
-		columns := sv.columnsFor(from.Key, (*ids)[i])
+	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes && (bytes == 0 || !p.late()); i++ {
+		columns := p.columnsFor(from.Key, (*ids)[i])
 		for _, column := range columns {
 			bytes += len(column.Pieces)
 		}
@@ -154,12 +154,12 @@ func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remot
 }
 
 // columnsFor returns what this node can give another of a batch, if anything.
-func (sv *server) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
-	columns, err := sv.store.Columns(id)
+func (p past) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
+	columns, err := p.columns(id)
 	if err != nil {
 		return nil
 	}
-	if supplied := sv.supply(to, id, columns); supplied != nil {
+	if supplied := p.supply(to, id, columns); supplied != nil {
 		return supplied
 	}
 	return columns

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/scrub"
 	"tidewater.example/sealed/internal/storage/store"
@@ -17,10 +18,12 @@ import (
 // and stops waiting for it once the authority has written its positions off.
 
 // newScrub returns the scrub of the node's history, which is how cold damage comes to light.
-func (rp *replica) newScrub() *scrub.Scrub {
+func (rp *replica) newScrub(a *archiver.Archiver) *scrub.Scrub {
 	s := scrub.New(scrub.Config{
 		Options: rp.Scrub, Stagger: scrub.StaggerOf(rp.self), FS: rp.FS, Path: rp.FS.PathJoin(rp.Dir, ScrubFile), Log: rp.Log,
-		NewChecker: func(pace func(int) error) scrub.Checker { return rp.store.NewChecker(pace) },
+		NewChecker: func(pace func(int) error) scrub.Checker {
+			return archiveChecker{rp.store.NewChecker(pace), rp.ctx, a, pace}
+		},
 	})
 	if rp.Metrics != nil {
 		s.Register(rp.Metrics)

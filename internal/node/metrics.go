@@ -23,6 +23,7 @@ type metrics struct {
 
 	blames      *rate.Limiter // a liar must not fill the log
 	spareAlarms rate.Sometimes
+	coldAlarms  rate.Sometimes
 }
 
 func newMetrics(n *node) *metrics {
@@ -92,6 +93,7 @@ func newMetrics(n *node) *metrics {
 			Name: "sealed_node_stage_seconds", Help: "What a batch spends in each stage at a dealer.", Buckets: prometheus.ExponentialBuckets(1.0/256, 2, 12),
 		}, []string{"stage"}),
 		spareAlarms: rate.Sometimes{Interval: spareReview},
+		coldAlarms:  rate.Sometimes{Interval: 10 * time.Second},
 		blames:      rate.NewLimiter(rate.Every(100*time.Millisecond), 100),
 	}
 }

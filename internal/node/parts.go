@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/evidence"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -42,6 +43,7 @@ type replica struct {
 	*process
 
 	store  *store.Store
+	cold   *cold.Reader // of what the store has dropped
 	spares *store.Spares
 	mark   *watermark.File
 	before watermark.Mark // as the node found it at its start
@@ -83,6 +85,7 @@ type server struct {
 	lookingBack  *slots // for dealers and gateways that read history
 	trailing     *slots // for others that do
 	following    *slots // for others that ask for the tip
+	recalling    *slots // for anyone who reads what the store has dropped
 
 	supplied [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
 }
@@ -171,6 +174,7 @@ func newNode(self sign.PublicKey) *node {
 		replica:     r,
 		lookingBack: newSlots(lookBackSlots),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
+		recalling:   newRationedSlots(coldSlots, coldTurns),
 		following:   newRationedSlots(outsiderSlots, outsiderTurns),
 	}
 	n.follower = &follower{replica: r, sources: n.sources, rotation: n.rotation}

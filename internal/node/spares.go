@@ -74,9 +74,9 @@ type columnSource func(height uint64, id batch.ID) []batch.Column
 // columnSource returns this node's own columns to its pool. To a standby of another seat it gives that seat's,
 // from the spares. The pool of a dealer that is away would otherwise fetch t columns to rebuild each one.
 // That takes a dealer up to t times the work of a copy, so it does it once for each block and pool.
-func (sv *server) columnSource(to sign.PublicKey) columnSource {
+func (sv *server) columnSource(p past, to sign.PublicKey) columnSource {
 	own := func(_ uint64, id batch.ID) []batch.Column {
-		columns, _ := sv.store.Columns(id)
+		columns, _ := p.columns(id)
 		return columns
 	}
 	v := sv.now()

@@ -20,7 +20,9 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/volume"
 )
 
 const (
@@ -42,6 +44,8 @@ type Suspect struct {
 	Lives     []tap.Life
 	Vigil     string // the path of its journal
 	Metrics   []byte // as it serves them at the end
+
+	OpenArchives func(*volume.Catalogue) *cold.Reader
 
 	Lied     bool
 	Sound    bool        // it never lied, and has recovered from every fault
@@ -158,6 +162,7 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 			a.Add(logsDiffer, "%s, at block %d", who, tip.Header.Height)
 		}
 	}
+	archived := sync.OnceValue(func() *cold.Reader { return s.OpenArchives(next.Found.Catalogue()) })
 	secrets, retired := next.Found.Secrets(), make(map[uint64]bool)
 	for i, ack := range owed {
 		if ack.Epoch >= uint64(len(a.order.Committees)) {
@@ -180,9 +185,11 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 		manifest, column := history.Has(ack.Batch)
 		// If no block has ordered it and none can, only its key shares are owed.
-		void := holdsClosing(history, ack.Epoch) && !a.order.ordered[ack.Batch] && history.FirstOrdered(ack.Batch) == 0
+		void := holdsClosing(history, ack.Epoch) && a.order.ordered[ack.Batch] == 0 && history.FirstOrdered(ack.Batch) == 0
 		held := manifest && column
-		if !held && !void {
+		if height := a.order.ordered[ack.Batch]; !held && history.Base().Archived(height) {
+			a.checkArchived(ctx, archived, height, &ack, who)
+		} else if !held && !void {
 			a.Add(unbacked, "%s lacks the manifest or column of batch %v", who, ack.Batch)
 			continue
 		}
@@ -197,6 +204,14 @@ func (a *diskAudit) disk(ctx context.Context, s *Suspect, life, next *tap.Life, 
 		}
 	}
 	return nil
+}
+
+// checkArchived looks in a dealer's archives for a column that it has acknowledged and dropped.
+func (a *diskAudit) checkArchived(ctx context.Context, archived func() *cold.Reader, height uint64, ack *tap.Ack, who string) {
+	a.Checked("acks_in_archives", 1)
+	if _, err := archived().Columns(ctx, height, ack.Batch, ack.Seat); err != nil {
+		a.Add(unbacked, "%s has dropped batch %v: %v", who, ack.Batch, err)
+	}
 }
 
 // holdsClosing reports whether a disk has the block that closed an epoch. Only then may it

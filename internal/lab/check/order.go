@@ -45,7 +45,7 @@ type Order struct {
 	ReachedAt  time.Time              // by then, every sound node had the last block
 
 	sequel  *sequel
-	ordered map[batch.ID]bool
+	ordered map[batch.ID]uint64 // the height of the first block that lists each
 	batches map[batch.ID]*ordering
 }
 
@@ -174,16 +174,16 @@ func (o *Order) Sitting() uint64 { return uint64(len(o.Committees) - 1) }
 // weigh notes what a block spends on certificates.
 func (o *Order) weigh(noted *history.Block, b *ledger.Block) {
 	if o.ordered == nil {
-		o.ordered = make(map[batch.ID]bool)
+		o.ordered = make(map[batch.ID]uint64)
 	}
 	for i := range b.Body.Entries {
 		c := &b.Body.Entries[i].Certificate
 		size := len(wire.Marshal(c))
-		if noted.CertificateBytes += size; o.ordered[c.Batch] {
+		if noted.CertificateBytes += size; o.ordered[c.Batch] > 0 {
 			noted.ComplaintBytes += size
 			continue
 		}
-		o.ordered[c.Batch] = true
+		o.ordered[c.Batch] = b.Header.Height
 		noted.Batched += c.Count
 		for _, ack := range c.Acks {
 			noted.ComplaintBytes += len(ack.Refused)

@@ -27,6 +27,8 @@ type Run struct {
 	Checked                  map[string]int
 	NotChecked               []string
 	Erasures                 []history.Erasure
+	ArchivedBytes            int64  // in all archives together
+	ArchivedTrades           uint64 // in the volumes that were packed
 }
 
 // A Report holds the figures of a run, for honest trades. A trade's wait runs
@@ -65,12 +67,13 @@ type Report struct {
 	Settled           int    `json:"settled"`
 	SettlementLagMs   Figure `json:"settlement_lag_ms"` // the longest from a receipt to its trade's line
 
-	CPUUsPerTrade     Sums   `json:"cpu_us_per_trade"`
-	SentBytesPerTrade Sums   `json:"sent_bytes_per_trade"` // all that was written to connections
-	WireBytesPerShare Figure `json:"wire_bytes_per_share"` // of deliveries alone
-	KeptBytesPerTrade Figure `json:"kept_bytes_per_trade"` // by the median node
-	PeakRSSMB         Peaks  `json:"peak_rss_mb"`
-	PeakOpenFiles     Peaks  `json:"peak_open_files"`
+	CPUUsPerTrade         Sums   `json:"cpu_us_per_trade"`
+	SentBytesPerTrade     Sums   `json:"sent_bytes_per_trade"`     // all that was written to connections
+	WireBytesPerShare     Figure `json:"wire_bytes_per_share"`     // of deliveries alone
+	KeptBytesPerTrade     Figure `json:"kept_bytes_per_trade"`     // by the median node
+	ArchivedBytesPerTrade Figure `json:"archived_bytes_per_trade"` // by all archives together, of the trades in volumes
+	PeakRSSMB             Peaks  `json:"peak_rss_mb"`
+	PeakOpenFiles         Peaks  `json:"peak_open_files"`
 
 	// Attempts at honest trades that failed: by code, and those that blamed the trade or its author.
 	Setbacks          map[code.Code]int            `json:"setbacks,omitempty"`
@@ -151,6 +154,7 @@ func New(run Run) *Report {
 		Resends: len(run.History.Resends), Checked: run.Checked, Violations: append([]string{}, run.Violations...),
 		NotChecked: append([]string{}, run.NotChecked...), Erasures: []Erasure{},
 	}
+	r.ArchivedBytesPerTrade = Figure(run.ArchivedBytes) / Figure(max(run.ArchivedTrades, 1))
 	for _, e := range run.Erasures {
 		r.Erasures = append(r.Erasures, Erasure{e.Epoch, e.Timed, e.Excused, millis(e.Slowest), e.SlowestNode, millis(e.SlowestSecrets)})
 	}

@@ -40,6 +40,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	sent := r.SentBytesPerTrade
 	line("sent a trade", "dealers %v bytes, standbys %v, gateways %v, clients %v", sent.Dealers, sent.Standbys, sent.Gateways, sent.Clients)
 	line("bytes", "%v sent for a share, %v kept for a trade", r.WireBytesPerShare, r.KeptBytesPerTrade)
+	if r.ArchivedBytesPerTrade > 0 {
+		line("archives", "%v bytes for a trade", r.ArchivedBytesPerTrade)
+	}
 	if len(r.Setbacks) > 0 {
 		line("setbacks", "%v", r.Setbacks)
 	}

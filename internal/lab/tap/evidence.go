@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
 	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/volume"
 )
 
 const (
@@ -100,7 +101,22 @@ func Capture(from, keyFile, to string) error {
 		}
 	}
 	// A running node may move a pending batch to a file that the first pass has missed.
-	return errors.Join(link(from, to, node.HistoryDir), link(from, to, node.HistoryDir), link(from, to, node.KeySharesDir))
+	return errors.Join(link(from, to, node.HistoryDir), link(from, to, node.HistoryDir), copyBase(from, to), link(from, to, node.KeySharesDir))
+}
+
+// copyBase comes after the log, so that the base covers any segment which was dropped meanwhile.
+func copyBase(from, to string) error {
+	for _, name := range append(store.BaseFiles[:], volume.CatalogueFiles[:]...) {
+		data, err := os.ReadFile(filepath.Join(from, node.HistoryDir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		path := filepath.Join(to, node.HistoryDir, name)
+		if err := errors.Join(err, os.RemoveAll(path), os.WriteFile(path, data, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // link brings a subfolder up to date. Files may vanish meanwhile.
@@ -164,6 +180,11 @@ func (d Disk) Secrets() []*handover.Secrets {
 // History opens the disk's history from its log alone.
 func (d Disk) History() (*store.Store, error) {
 	return store.Open(disk.OS, filepath.Join(string(d), node.HistoryDir))
+}
+
+// Catalogue returns that of the volumes which the node had packed.
+func (d Disk) Catalogue() *volume.Catalogue {
+	return volume.ReadCatalogue(disk.OS, filepath.Join(string(d), node.HistoryDir))
 }
 
 // KeyShares opens the key shares that are stored under k.

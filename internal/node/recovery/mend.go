@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"errors"
+
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -27,11 +29,11 @@ func Mend(h History, g *genesis.Genesis, fetch Fetch) (restored int, err error) 
 	}
 	m := mender{history: h, ledger: g.ID(), founders: g.Founders(), fetch: fetch}
 	for _, i := range random.Shared.Perm(len(heights)) {
-		if err = m.mendHole(heights[i]); err != nil {
-			break
+		if err := m.mendHole(heights[i]); err != nil && !errors.Is(err, store.ErrArchived) { // a hole may reach down to the base
+			return m.restored, err
 		}
 	}
-	return m.restored, err
+	return m.restored, nil
 }
 
 type mender struct {

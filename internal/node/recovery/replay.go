@@ -6,6 +6,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -33,8 +34,17 @@ var ErrForeign = errors.New("it is the history of another ledger")
 // [Replay] meets. It starts from the latest snapshot that can be read, which is
 // that of the epoch's start unless the disk has damaged it.
 func Load(h History, g *genesis.Genesis) (*ledger.State, error) {
-	s := ledger.NewState(g)
 	height, snapshot, err := h.Snapshot()
+	s, err := decode(g, height, snapshot, err)
+	if err != nil {
+		return nil, err
+	}
+	return Replay(h, s)
+}
+
+// decode returns the state of a snapshot that was read with some error, or that of genesis if there is none.
+func decode(g *genesis.Genesis, height uint64, snapshot []byte, err error) (*ledger.State, error) {
+	s := ledger.NewState(g)
 	if err == nil {
 		s = new(ledger.State)
 		if err := wire.Unmarshal(snapshot, s); err != nil {
@@ -46,7 +56,34 @@ func Load(h History, g *genesis.Genesis) (*ledger.State, error) {
 	if s.Ledger != g.ID() {
 		return nil, ErrForeign
 	}
-	return Replay(h, s)
+	return s, nil
+}
+
+// StateAfter returns the state after a block of the history that is not below its base. It writes nothing.
+func StateAfter(h *store.Store, g *genesis.Genesis, last *ledger.Block) (*ledger.State, error) {
+	height, snapshot, err := h.SnapshotUpTo(last.Header.Height)
+	s, err := decode(g, height, snapshot, err)
+	if err == nil {
+		s, err = Replay(prefix{h, last}, s)
+	}
+	if err == nil && s.Tip != last.Header {
+		err = fmt.Errorf("damage hides the state after block %d", last.Header.Height)
+	}
+	return s, err
+}
+
+// A prefix is a history up to one of its blocks.
+type prefix struct {
+	History
+	last *ledger.Block
+}
+
+func (p prefix) Tip() *ledger.Block               { return p.last }
+func (p prefix) PutSnapshot(uint64, []byte) error { return nil }
+
+func (p prefix) NoteHeights(from uint64) ([]uint64, error) {
+	heights, err := p.History.NoteHeights(from)
+	return slices.DeleteFunc(heights, func(height uint64) bool { return height > p.last.Header.Height }), err
 }
 
 // Replay advances a state towards the history's tip. Only the blocks with notes and

@@ -23,8 +23,10 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/member"
@@ -53,6 +55,10 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
+	archives, err := places.Open(c.Archives...)
+	if err != nil {
+		return code.BadConfig.Errorf("%s: archives: %v", path, err)
+	}
 	// The node shows its own keys as soon as it has read them.
 	p, err := open(&c.Process, c.ID, sign.NewKey(), c.Listen, o)
 	if err != nil {
@@ -74,7 +80,8 @@ func RunNode(ctx context.Context, path string, o Options) error {
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
 			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
-			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
+			Archive: archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second},
+			Scrub:   scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
 	})
 }

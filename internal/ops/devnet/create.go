@@ -36,6 +36,8 @@ type Options struct {
 	// one file shows and sets the roster of a whole cluster. The lab turns it on. See journal/rosters-in-pieces.md.
 	OwnRosters bool
 
+	Archiving
+
 	SegmentKiB        int    // the size of each file of a node's history
 	ScrubEverySeconds uint32 // the time from one pass of a node's scrub to the next
 
@@ -52,10 +54,10 @@ type Options struct {
 }
 
 const (
-	loopback        = "127.0.0.1"
-	foundingKeyFile = "founding.key"
-	maxNodes        = 2000
-	operators       = 8 // each runs whole pools, and never more of them than may be faulty
+	loopback         = "127.0.0.1"
+	foundingKeyFile  = "founding.key"
+	maxNodes         = 2000
+	defaultOperators = 8 // each runs whole pools, and never more of them than may be faulty
 )
 
 // Check returns what is wrong with o, if anything.
@@ -71,7 +73,7 @@ func (o Options) Check() error {
 	case o.Round < time.Second || o.Round > genesis.MaxRound:
 		return code.BadConfig.Errorf("round: is %v; choose from a second to a year", o.Round)
 	}
-	return nil
+	return o.Archiving.check(o.Nodes)
 }
 
 func (o Options) withDefaults() Options {
@@ -114,6 +116,9 @@ func Create(dir string, o Options) (*Cluster, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return nil, code.BadConfig.Errorf("%s is not empty; choose a new folder, or restart a cluster in it with `sealed dev start`", dir)
 	}
+	if err := o.Archiving.prepare(); err != nil {
+		return nil, err
+	}
 	processes := o.Nodes + o.Gateways
 	if o.Office {
 		processes++
@@ -155,7 +160,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 			return err
 		}
 		g.FoundingKeys[seat] = append(g.FoundingKeys[seat], founding.Public())
-		operator := operatorOf(seat)
+		operator := p.Operator
 		if operatorKeys[operator] == nil {
 			operatorKeys[operator], err = c.makeOperator(p)
 			if err != nil {
@@ -209,6 +214,9 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	}
 	p.Key = key.Public()
 	shared := config.Process{Genesis: "../../genesis.json", Key: "key", Listen: at(p.listenHost(), 0), Monitor: at(p.listenHost(), 1)}
+	if !p.IsGateway() {
+		p.Operator = o.operatorOf(len(c.Processes))
+	}
 	c.Processes = append(c.Processes, p)
 	if p.IsGateway() {
 		gateway := config.Gateway{Process: shared, Roster: "../../roster.json"}
@@ -217,7 +225,12 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 		}
 		return p, config.Write(c.file(p, "config.toml"), gateway)
 	}
+	archive, err := o.Archiving.settings(p.Operator)
+	if err != nil {
+		return p, err
+	}
 	return p, config.Write(c.file(p, "config.toml"), config.Node{
+		Archive: archive,
 		Process: shared, ID: p.Key, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
 	})
 }

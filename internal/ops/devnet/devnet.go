@@ -67,6 +67,8 @@ type Process struct {
 	Address string         `json:"address"`
 	Monitor string         `json:"monitor"` // host:port of its metrics
 	Key     sign.PublicKey `json:"key"`
+
+	Operator string `json:"operator,omitempty"` // of a node; layouts of version 1 leave it to the seat
 }
 
 // IsGateway reports whether p is a gateway.

@@ -1,7 +1,7 @@
 package devnet
 
 import (
-	"fmt"
+	"cmp"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -12,11 +12,9 @@ import (
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
-func operatorOf(seat int) string { return fmt.Sprint("utility-", seat%operators) }
-
 // OperatorFolder returns the folder that holds the key of a node's operator.
 func (c *Cluster) OperatorFolder(p Process) setup.Folder {
-	return setup.Folder(c.path("operators", operatorOf(p.Seat)))
+	return setup.Folder(c.path("operators", cmp.Or(p.Operator, operatorName(p.Seat%defaultOperators))))
 }
 
 func (c *Cluster) makeOperator(of Process) (*sign.PrivateKey, error) {

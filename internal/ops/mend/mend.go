@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -76,12 +77,19 @@ type mender struct {
 	Report
 }
 
-// walk reads every block and manifest from genesis on, and rebuilds those that it can.
+// walk reads every block and manifest from the base on, and rebuilds those that it can.
 func (m *mender) walk(ctx context.Context) error {
 	m.Lacking = nil
 	chain := ledger.NewChain(m.genesis)
+	if base := m.store.Base(); base.Volumes > 0 { // what comes before is in an archive
+		var state ledger.State
+		if err := wire.Unmarshal(base.State, &state); err != nil {
+			return err
+		}
+		chain = state.Chain
+	}
 	last, _ := m.store.Reached()
-	for height := uint64(1); height <= last; height++ {
+	for height := chain.Tip.Height + 1; height <= last; height++ {
 		b, err := m.store.HeldBlock(height)
 		if store.Absent(err) {
 			continue

@@ -46,6 +46,8 @@ type Node struct {
 
 	ScrubMBPerSecond  uint16 `toml:"scrub_mb_per_second,omitempty" comment:"The most that the scrub reads from the disk. The default is 50, which checks 130 TB in 30 days. Optional."`
 	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The time from the start of one pass of the scrub to the next. The default is a week. Optional."`
+
+	Archive
 }
 
 // The bounds of Node.SegmentKiB.
@@ -77,6 +79,9 @@ func LoadNode(path string) (*Node, error) {
 	}
 	if err == nil && n.FoundingKey != "" && sameFile(n.FoundingKey, n.Key) {
 		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
+	}
+	if err == nil {
+		err = badFile(path, n.Archive.resolve(filepath.Dir(path), n.Dir))
 	}
 	if err == nil && n.SegmentKiB != 0 && (n.SegmentKiB < minSegmentKiB || n.SegmentKiB > maxSegmentKiB) {
 		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)

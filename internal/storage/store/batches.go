@@ -117,7 +117,7 @@ func (s *Store) gaps(limit int, upTo uint64) (found []Gap, err error) {
 	// floor spares us a walk over all their tombstones.
 	height := s.height()
 	floor := height + 1
-	err = s.index.each(gaps.at(s.gapFloor), gaps.at(height+1), func(key, _ []byte) bool {
+	err = s.index.each(gaps.at(max(s.gapFloor, s.Base().Height()+1)), gaps.at(height+1), func(key, _ []byte) bool {
 		gap := Gap{numberIn(key[1:]), batch.ID(key[9:])}
 		floor = min(floor, gap.Height)
 		if gap.Height > upTo || len(found) >= limit {
@@ -151,6 +151,9 @@ func (s *Store) gapChanges(id batch.ID, holds func(key []byte) bool) ([]change, 
 		return nil, err
 	}
 	height := numberIn(value)
+	if s.Base().Archived(height) {
+		return nil, nil
+	}
 	key := gapKey(height, id)
 	if !holds(columns.of(id)) || !holds(manifests.of(id)) {
 		s.gapFloor = min(s.gapFloor, height)

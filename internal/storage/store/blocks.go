@@ -132,8 +132,10 @@ func (s *Store) apply(b *ledger.Block, saved []share.ID) error {
 	return nil
 }
 
-// Block returns the block at a height.
-func (s *Store) Block(height uint64) (*ledger.Block, error) {
+// Block returns the block at a height. Of those up to the base, only closing blocks are left.
+func (s *Store) Block(height uint64) (*ledger.Block, error) { return s.blockInto(height, nil) }
+
+func (s *Store) blockInto(height uint64, buffer *[]byte) (*ledger.Block, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -144,7 +146,13 @@ func (s *Store) Block(height uint64) (*ledger.Block, error) {
 	case height == tip.Header.Height:
 		return tip, nil
 	}
-	return read[ledger.Block](s, blocks.at(height))
+	if !s.Base().Archived(height) {
+		b, err := readInto[ledger.Block](s, blocks.at(height), buffer)
+		if err == nil || !s.Base().Archived(height) { // or it was dropped meanwhile
+			return b, err
+		}
+	}
+	return s.keptBlock(height)
 }
 
 // HeldBlock is Block, but also returns a block past the tip. The log holds such
@@ -217,6 +225,9 @@ func (s *Store) Allotment(height uint64, entry int) (*ledger.Allotment, error) {
 		return nil, ErrNotFound
 	}
 	value, err := s.index.get(entryKey(height, entry))
+	if s.Base().Archived(height) {
+		return nil, ErrArchived
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -264,6 +275,9 @@ func (s *Store) HeightOf(position uint64) (height uint64, err error) {
 		height = numberIn(value)
 		return false
 	})
+	if s.Base().Gave(position) {
+		return 0, ErrArchived
+	}
 	if err == nil && height == 0 {
 		err = s.index.condemn(fmt.Errorf("it has no block for position %d", position))
 	}
@@ -276,6 +290,9 @@ func (s *Store) Position(id share.ID) (position uint64, saved bool, err error) {
 		return 0, false, err
 	}
 	defer s.leave()
+	if s.unindexed {
+		return 0, false, errUnindexed
+	}
 	next := s.nextPosition()
 	err = s.ids.find([]share.ID{id}, func(_ int, p uint64) {
 		if p < next {
@@ -291,6 +308,9 @@ func (s *Store) Saved(ids []share.ID, out []bool) error {
 		return err
 	}
 	defer s.leave()
+	if s.unindexed {
+		return errUnindexed
+	}
 	clear(out[:len(ids)])
 	next := s.nextPosition()
 	return s.ids.find(ids, func(i int, p uint64) { out[i] = p < next })
@@ -307,6 +327,9 @@ func (s *Store) NoteHeights(from uint64) (heights []uint64, err error) {
 		heights = append(heights, numberIn(key[1:]))
 		return true
 	})
+	if s.Base().Archived(max(from, 1)) {
+		return nil, ErrArchived
+	}
 	return heights, err
 }
 
@@ -344,13 +367,24 @@ func (s *Store) PutSnapshot(height uint64, state []byte) error {
 
 // Snapshot returns the latest readable snapshot that is not past the tip.
 func (s *Store) Snapshot() (height uint64, state []byte, err error) {
+	return s.SnapshotUpTo(s.height())
+}
+
+// SnapshotUpTo returns the latest readable snapshot that is not past a height. The base is the earliest.
+func (s *Store) SnapshotUpTo(limit uint64) (height uint64, state []byte, err error) {
 	if err := s.enter(); err != nil {
 		return 0, nil, err
 	}
 	defer s.leave()
-	for below := snapshots.at(s.height() + 1); ; {
-		key, err := s.index.last(snapshots.start(), below)
-		if err != nil {
+	base := s.Base()
+	if limit < base.Height() {
+		return 0, nil, ErrArchived
+	}
+	for below := snapshots.at(limit + 1); ; {
+		key, err := s.index.last(snapshots.at(base.Height()+1), below)
+		if errors.Is(err, ErrNotFound) && base.Volumes > 0 {
+			return base.Height(), base.State, nil
+		} else if err != nil {
 			return 0, nil, err
 		}
 		if v, err := read[snapshot](s, key); err == nil {

@@ -43,6 +43,9 @@ func (c *Checker) CheckHeight(height uint64) (found []error, err error) {
 		return nil, err
 	}
 	defer s.leave()
+	if s.Base().Archived(height) {
+		return nil, nil
+	}
 	allotments, err := s.allotmentsAt(height)
 	if err != nil {
 		return nil, err
@@ -54,6 +57,8 @@ func (c *Checker) CheckHeight(height uint64) (found []error, err error) {
 	for _, key := range append(keys, blocks.at(height), snapshots.at(height)) {
 		err := c.checkRecord(key)
 		switch {
+		case s.Base().Archived(height): // it was dropped meanwhile
+			return nil, nil
 		case failedRead(err):
 			found = append(found, err)
 		case errors.Is(err, ErrNotFound):

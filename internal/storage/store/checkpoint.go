@@ -32,7 +32,8 @@ type checkpoints struct {
 	bytes, work int           // since the last one began
 	tip         *ledger.Block // when the last one began
 	running     sync.WaitGroup
-	busy        atomic.Bool // one is running; it needs no lock
+	busy        atomic.Bool   // one is running; it needs no lock
+	done        chan struct{} // is closed when the last one has ended
 }
 
 // staggered returns l with a checkpoint interval that is up to a quarter shorter or longer, at random.
@@ -52,13 +53,22 @@ func (s *Store) checkpointIfDue() {
 	if intervals == 0 || intervals == 1 && s.traffic.heavy() && c.busy.Load() {
 		return
 	}
+	s.beginCheckpoint()
+}
+
+// beginCheckpoint waits for the last one, and starts the next. s.mu is held.
+func (s *Store) beginCheckpoint() {
+	c := &s.checkpoints
 	c.running.Wait()
+	done := make(chan struct{})
+	c.done = done
 	c.busy.Store(true)
 	// IDs stay in memory for one more interval, so the blocks lag by one too.
 	k := checkpoint{located: s.log.End(), writer: s.log.EndWriter(), applied: c.tip}
 	cold := s.ids.cold()
 	c.bytes, c.work, c.tip = 0, 0, s.tip.Load()
 	c.running.Go(func() {
+		defer close(done)
 		defer c.busy.Store(false)
 		// Errors reach the callers through the fault.
 		if s.ids.retire(cold) == nil && s.index.set(progress.start(), wire.Marshal(&k)) == nil {

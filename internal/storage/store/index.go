@@ -248,6 +248,18 @@ func (x *index) delete(key []byte) error {
 	return x.check(x.db.Delete(key, pebble.NoSync))
 }
 
+// deleteRange deletes the keys that each would visit. Every read pays for such a deletion
+// until it is flushed, so none is made for a range that is empty.
+func (x *index) deleteRange(lower, upper []byte) error {
+	if _, err := x.last(lower, upper); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err := x.fault.Err(); err != nil {
+		return err
+	}
+	return x.check(x.db.DeleteRange(lower, upper, pebble.NoSync))
+}
+
 // A change sets a key that has no value, or deletes it.
 type change struct {
 	key     []byte
@@ -292,6 +304,9 @@ func (x *index) each(lower, upper []byte, visit func(key, value []byte) bool) er
 
 // last returns the greatest key that each would visit.
 func (x *index) last(lower, upper []byte) (key []byte, err error) {
+	if bytes.Compare(lower, upper) >= 0 {
+		return nil, ErrNotFound
+	}
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return nil, x.check(err)

@@ -43,6 +43,12 @@ const (
 // placed lists the records in the order of the log, so that the store can tell what a lost stretch held.
 const placed table = 'l' // place, the record's key → the run that last wrote or found it there
 
+// These stand for the blocks up to the base.
+const (
+	kept    table = 'j' // height of a closing block → that block
+	indexed table = 'i' // one key → how many volumes have their IDs, batches and closing blocks in the index
+)
+
 // progress has one key, which holds the latest checkpoint.
 const progress table = 'k'
 

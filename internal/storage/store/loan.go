@@ -5,14 +5,15 @@ import (
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A Loan reads the parts of one batch into memory that is used again. It is for a reader of a single trade, who needs
 // a few hundred of those bytes. Reads spread over the history would otherwise make garbage of two
 // whole records each, and push the recent ones out of the cache. It is not safe for concurrent use.
 type Loan struct {
-	store             *Store
-	manifest, columns []byte
+	store                    *Store
+	manifest, columns, block []byte
 }
 
 var loans = sync.Pool{New: func() any { return new(Loan) }}
@@ -30,12 +31,17 @@ func (l *Loan) Return() {
 	loans.Put(l)
 }
 
-// Manifest is [Store.Manifest], and may be called once.
+// Block is [Store.Block]. Its result lasts until the next call.
+func (l *Loan) Block(height uint64) (*ledger.Block, error) {
+	return l.store.blockInto(height, &l.block)
+}
+
+// Manifest is [Store.Manifest]. Its result lasts until the next call.
 func (l *Loan) Manifest(id batch.ID) (*batch.Manifest, error) {
 	return lend[batch.Manifest](l.store, pendingKey{manifests, id}, &l.manifest)
 }
 
-// Columns is [Store.Columns], and may be called once.
+// Columns is [Store.Columns]. Its result lasts until the next call.
 func (l *Loan) Columns(id batch.ID) ([]batch.Column, error) {
 	list, err := lend[columnList](l.store, pendingKey{columns, id}, &l.columns)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -137,7 +138,7 @@ func (s *Store) checkBefore(scanned segment.Place) error {
 		return err
 	}
 	s.oldEnds.Store(max(scanned.Segment(), endsChecked) - endsChecked)
-	var previous uint32
+	previous := s.firstSegment.Load() - 1
 	for _, n := range present {
 		if n > scanned.Segment() {
 			break
@@ -222,7 +223,7 @@ func (s *Store) diskIsAway() bool {
 // While the whole disk is away, it leaves them for a later call.
 func (s *Store) checkOldEnds() error {
 	n := s.oldEnds.Load()
-	for stop := max(n, endsPerRetry) - endsPerRetry; n > stop; n-- {
+	for stop := max(n, endsPerRetry) - endsPerRetry; n > stop && n >= s.firstSegment.Load(); n-- {
 		if away, err := s.checkEnd(n); err != nil {
 			return err
 		} else if away {
@@ -254,7 +255,7 @@ func (s *Store) checkGone() error {
 	if err != nil {
 		return nil // it says nothing about the files, and the next Retry asks again
 	}
-	for n := uint32(1); n <= last && err == nil; n++ {
+	for n := s.firstSegment.Load(); n <= last && err == nil; n++ {
 		if _, found := slices.BinarySearch(present, n); !found {
 			err = s.checkLast(startOf(n), startOf(n+1))
 		}
@@ -270,7 +271,9 @@ func (s *Store) checkLengths() error {
 	if s.lengths.of == nil {
 		s.lengths.of = make(map[uint32]int64)
 	}
-	for n, last := uint32(1), s.log.Last(); n <= last; n++ {
+	first := s.firstSegment.Load()
+	maps.DeleteFunc(s.lengths.of, func(n uint32, _ int64) bool { return n < first })
+	for n, last := first, s.log.Last(); n <= last; n++ {
 		length, err := s.log.Length(n)
 		if was, seen := s.lengths.of[n]; err != nil || seen && length == was {
 			continue // checkGone sees to one that is not there
@@ -303,7 +306,7 @@ func (s *Store) checkDamagedSegments() error {
 	done, again := make(map[uint32]bool), make(map[uint32]bool)
 	for i := 0; err == nil && i < len(due); i++ {
 		n := due[i]
-		if done[n] || n == 0 || n > s.log.Last() {
+		if done[n] || n < s.firstSegment.Load() || n > s.log.Last() {
 			continue
 		}
 		done[n] = true

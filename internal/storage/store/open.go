@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
 func newStore(limits limits) *Store {
 	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), guides: newGuides(), fault: newFault()}
 	rand.Read(s.run[:])
+	s.base.Store(new(Base))
 	return s
 }
 
@@ -50,7 +52,10 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 	} else if err != nil {
 		return fmt.Errorf("is another process using it? %w", err)
 	}
-	if err = s.openLog(fsys, dir); err == nil {
+	if err = s.loadBase(fsys); err == nil {
+		err = s.openLog(fsys, dir)
+	}
+	if err == nil {
 		s.index, err = openIndex(fsys, fsys.PathJoin(dir, "index"), s.limits.tableBytes, s.log, s.fault)
 	}
 	if err != nil {
@@ -65,11 +70,24 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 	return nil
 }
 
-// A format is the one file that is neither log nor index.
-type format struct{ marker segment.Marker }
+const formatFile = "format"
+
+// A format says how the store's other files are to be read.
+type format struct {
+	marker  segment.Marker
+	dropped bool // the store has a base
+}
 
 func (f *format) Code(c *wire.Codec) {
-	c.Version(3)
+	version := uint8(3)
+	if f.dropped {
+		version = 4
+	}
+	c.U8(&version)
+	f.dropped = version == 4
+	if version != 3 && version != 4 {
+		c.Fail("version %d", version)
+	}
 	c.Fixed(f.marker[:])
 }
 
@@ -77,7 +95,7 @@ func (f *format) Code(c *wire.Codec) {
 // the format file is damaged, gone or another log's, it is written again from them.
 func (s *Store) openLog(fsys disk.FS, dir string) error {
 	var f format
-	path, logDir := fsys.PathJoin(dir, "format"), fsys.PathJoin(dir, "log")
+	path, logDir := fsys.PathJoin(dir, formatFile), fsys.PathJoin(dir, "log")
 	data, failure := disk.Load(fsys, path)
 	if failure == nil {
 		if err := wire.Unmarshal(data, &f); err != nil {
@@ -85,6 +103,9 @@ func (s *Store) openLog(fsys disk.FS, dir string) error {
 		}
 	} else if !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, ErrCorrupt) && !segment.Unreadable(failure) {
 		return failure
+	}
+	if f.dropped && s.Base().Volumes == 0 {
+		return s.lostBase(fs.ErrNotExist)
 	}
 	markers, written, err := segment.FindMarkers(fsys, logDir, f.marker)
 	if err != nil {
@@ -105,7 +126,8 @@ func (s *Store) openLog(fsys disk.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	s.log, err = segment.Open(fsys, logDir, f.marker, s.limits.segmentBytes)
+	s.format = f
+	s.log, err = segment.Open(fsys, logDir, f.marker, min(s.limits.segmentBytes, cmp.Or(s.limits.volumeBytes, math.MaxUint32)))
 	if err != nil {
 		return err
 	}
@@ -129,10 +151,21 @@ func (s *Store) recover() error {
 		}
 		return s.index.condemn(errors.New("it names records that the log no longer has"))
 	}
+	if err := errors.Join(s.findFirstSegment(), s.reindex()); err != nil {
+		return err
+	}
+	if base := s.Base(); k.applied == nil || k.applied.Header.Height < base.Height() {
+		k.applied = base.Last
+	}
 	s.tip.Store(k.applied)
 	s.checkpoints.tip = k.applied
+	s.log.Reach(s.Base().Height())
 
-	found, err := s.log.Scan(k.located, s.locate)
+	from := k.located
+	if first := s.firstSegment.Load(); first > 1 {
+		from = max(from, startOf(first))
+	}
+	found, err := s.log.Scan(from, s.locate)
 	if err != nil {
 		return err
 	}
@@ -161,13 +194,23 @@ func (s *Store) saveDoubt() error {
 	return s.log.SaveLabel()
 }
 
+// lastCheckpoint returns the latest that the index has, or the zero value.
+func (s *Store) lastCheckpoint() (k checkpoint, err error) {
+	data, err := s.index.get(progress.start())
+	if errors.Is(err, ErrNotFound) {
+		return k, nil
+	} else if err != nil {
+		return k, err
+	}
+	if err := wire.Unmarshal(data, &k); err != nil {
+		return k, s.index.condemn(err)
+	}
+	return k, nil
+}
+
 // loadIndex returns the last checkpoint, and loads what else the index remembers.
 func (s *Store) loadIndex() (k checkpoint, err error) {
-	if data, err := s.index.get(progress.start()); err == nil {
-		if err := wire.Unmarshal(data, &k); err != nil {
-			return k, s.index.condemn(err)
-		}
-	} else if !errors.Is(err, ErrNotFound) {
+	if k, err = s.lastCheckpoint(); err != nil {
 		return k, err
 	}
 	if key, err := s.index.last(blocks.start(), blocks.end()); err == nil {

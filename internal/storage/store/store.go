@@ -48,6 +48,9 @@ type limits struct {
 	// A checkpoint is due after this many bytes of log, or this much work on
 	// blocks, counted in trades.
 	checkpointBytes, checkpointWork int
+
+	volumeBytes uint32 // if not 0, it caps the history's segments
+	recall      Recall
 }
 
 // At the grid's peak a checkpoint comes every 10 to 16 s, which is longer than the 8 s
@@ -58,7 +61,22 @@ var defaultLimits = limits{segmentBytes: 256 << 20, cacheBytes: 6 << 20, pending
 // for 0. The checkpoint interval and the cache keep their proportion to a segment.
 // The size may differ from one start to the next.
 func OpenSized(fsys disk.FS, dir string, segmentBytes uint32) (*Store, error) {
-	l := defaultLimits.staggered()
+	return OpenWith(fsys, dir, Options{SegmentBytes: segmentBytes})
+}
+
+// Options are for [OpenWith]. Each may be left out.
+type Options struct {
+	SegmentBytes uint32 // as for OpenSized
+	// VolumeBytes is about the size of a volume. No segment of the history is larger, since room is freed by whole segments.
+	VolumeBytes uint32
+	// Recall is called if the store has dropped volumes, and its index must be rebuilt.
+	Recall Recall
+}
+
+// OpenWith is [Open] with options.
+func OpenWith(fsys disk.FS, dir string, o Options) (*Store, error) {
+	l, segmentBytes := defaultLimits.staggered(), o.SegmentBytes
+	l.volumeBytes, l.recall = o.VolumeBytes, o.Recall
 	if segmentBytes != 0 {
 		scaled := func(n int) int { return int(int64(n) * int64(segmentBytes) / int64(defaultLimits.segmentBytes)) }
 		l.segmentBytes, l.checkpointBytes, l.cacheBytes = segmentBytes, scaled(l.checkpointBytes), scaled(l.cacheBytes)
@@ -84,6 +102,11 @@ type Store struct {
 	fault   *fault
 	run     [8]byte // drawn at each start
 
+	format    format
+	unindexed bool // the index lacks the dropped volumes
+
+	base          atomic.Pointer[Base]
+	firstSegment  atomic.Uint32 // those before it were dropped
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64
 	mended        atomic.Int64

@@ -126,7 +126,7 @@ func (s *Store) SuspectManifests(limit int) (ids []batch.ID) {
 	keys, _ := s.suspectKeys(manifests.start(), manifests.end(), limit) // an error stops the store
 	for _, key := range keys {
 		id := batch.ID(key[1:])
-		if value, err := s.index.get(ordered.of(id)); err == nil && numberIn(value) <= s.height() {
+		if value, err := s.index.get(ordered.of(id)); err == nil && numberIn(value) <= s.height() && !s.isDropped(key) {
 			ids = append(ids, id)
 		}
 	}
@@ -141,7 +141,7 @@ func (s *Store) suspectHeights(t table, limit int) (heights []uint64) {
 		return nil
 	}
 	defer s.leave()
-	keys, _ := s.suspectKeys(t.start(), t.at(s.height()+1), limit) // an error stops the store
+	keys, _ := s.suspectKeys(t.at(s.Base().Height()+1), t.at(s.height()+1), limit) // an error stops the store
 	for _, key := range keys {
 		heights = append(heights, numberIn(key[1:]))
 	}
@@ -180,6 +180,12 @@ func (s *Store) Retry() (failing int, err error) {
 	waived := 0
 	for _, key := range keys {
 		if s.check(key) == nil {
+			continue
+		}
+		if s.isDropped(key) {
+			s.mu.Lock()
+			_ = s.forget(key) // an error stops the store
+			s.mu.Unlock()
 			continue
 		}
 		if s.isAbandoned(key) && s.isSuspect(key) {

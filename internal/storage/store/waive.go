@@ -94,6 +94,17 @@ func (s *Store) isWaived(id batch.ID) bool {
 	return err == nil && !s.index.has(gapKey(numberIn(value), id))
 }
 
+// Waived reports whether a batch after the base lacks its columns, and is not searched for.
+func (s *Store) Waived(id batch.ID) bool {
+	if s.enter() != nil {
+		return false
+	}
+	defer s.leave()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.holds(columns.of(id)) && s.isWaived(id) && !s.isDropped(columns.of(id)) && s.fault.Err() == nil
+}
+
 // Damaged reports whether a batch's manifest or columns are suspect, as opposed to
 // not having arrived.
 func (s *Store) Damaged(id batch.ID) bool {

@@ -1,0 +1,195 @@
+package archiver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/volume"
+)
+
+const (
+	// checksPerLook bounds the copies that one look reads, so that a flood of junk cannot keep a node from putting its own.
+	checksPerLook = 8
+	// maxUnreadable is how often a copy may fail to be read, while its name can be listed, before it counts as false.
+	maxUnreadable = 3
+	// maxPutPause bounds the doubling pause between a node's puts of one file, in waits.
+	maxPutPause = 16
+)
+
+// A fileState is what a node knows of one file in one archive.
+type fileState struct {
+	cold.File
+	copies map[string]*copyState // by version, as last listed
+	own    string                // the version that this node put
+
+	listed   bool      // there is a copy that is not known to be false
+	verified time.Time // when a copy was last read back in full, after the wait
+	metFalse bool      // a copy was false, so new ones are read at once too
+
+	lacking time.Time // since when there has been no such copy, or zero
+	puts    int
+	nextPut time.Time
+}
+
+type copyState struct {
+	seen       time.Time
+	sound      bool // it was read in full
+	unreadable int
+}
+
+func (c *copyState) false() bool { return c.unreadable >= maxUnreadable }
+
+// look lists a file's copies, and puts one if there is none and this node's turn has come.
+// With readBack it also verifies a copy that it has seen for so long.
+func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duration) error {
+	copies, err := f.Site.Copies(p.ctx, a.catalogue.At(f.Volume), f.Kind)
+	if err != nil {
+		return err
+	}
+	f.listed, f.verified = false, time.Time{}
+	for _, c := range f.candidates(copies) {
+		state := f.copies[c.Version]
+		ripe := time.Since(state.seen) >= wait
+		if readBack && (ripe || f.metFalse && !state.sound) {
+			if err := a.readBack(p, f, c); err != nil {
+				return err
+			}
+		}
+		if state.false() {
+			continue
+		}
+		f.listed, f.lacking = true, time.Time{}
+		if readBack && ripe {
+			f.verified = time.Now()
+		}
+		return nil
+	}
+	if f.lacking.IsZero() {
+		f.lacking = time.Now()
+	}
+	if time.Since(f.lacking) < a.turn(f.File) || time.Now().Before(f.nextPut) {
+		return nil
+	}
+	return a.put(p, f)
+}
+
+// candidates takes in a listing, and returns the first few copies that are worth reading.
+func (f *fileState) candidates(copies []archive.Copy) (worthy []archive.Copy) {
+	if f.copies == nil {
+		f.copies = make(map[string]*copyState)
+	}
+	listed := make(map[string]bool)
+	for _, c := range copies {
+		listed[c.Version] = true
+		if f.copies[c.Version] == nil {
+			f.copies[c.Version] = &copyState{seen: time.Now()}
+		}
+		switch state := f.copies[c.Version]; {
+		case state.false():
+		case c.Version == f.own || state.sound:
+			worthy = slices.Insert(worthy, 0, c)
+		default:
+			worthy = append(worthy, c)
+		}
+	}
+	maps.DeleteFunc(f.copies, func(version string, _ *copyState) bool { return !listed[version] })
+	return worthy[:min(len(worthy), checksPerLook)]
+}
+
+// readBack verifies a copy and notes the result. It fails only if that is still open.
+func (a *Archiver) readBack(p *pacer, f *fileState, c archive.Copy) error {
+	state := f.copies[c.Version]
+	err := a.verify(p, f.File, c)
+	state.sound = err == nil
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, volume.ErrFalse):
+		f.Site.FalseCopies.Add(1)
+		state.unreadable = maxUnreadable
+	case errors.Is(err, cold.ErrUnreachable):
+		state.unreadable++
+	}
+	if !state.false() {
+		return err
+	}
+	f.metFalse = true
+	a.warn(p.ctx, "an archive has a false copy of a file", fmt.Errorf("%v: %s, version %s: %w", f.Site, c.Name, c.Version, err))
+	return nil
+}
+
+// rank returns this node's place among the nodes of its operator that answer for a file. It turns with the volumes.
+func (a *Archiver) rank(f cold.File, shift uint64) int {
+	registry := a.Host.State().Registry
+	self, seat, _ := registry.Node(a.Self)
+	nodes := slices.Concat(registry.Pools...)
+	if f.Kind >= 0 && seat < len(registry.Pools) && seat >= 0 {
+		nodes = slices.Clone(registry.Pools[seat])
+	}
+	nodes = slices.DeleteFunc(nodes, func(n committee.Node) bool { return n.Operator != self.Operator })
+	at := slices.IndexFunc(nodes, func(n committee.Node) bool { return n.Key == a.Self })
+	if at < 0 {
+		return 0
+	}
+	return int((uint64(at) + f.Volume + shift + uint64(f.Kind-volume.Common)) % uint64(len(nodes)))
+}
+
+// turn returns how long this node leaves a missing file to its siblings. The first in rank puts at once and the second
+// after half the wait. Later ones follow ever more closely, so that a node whose siblings are all down is not held up for long.
+func (a *Archiver) turn(f cold.File) time.Duration {
+	return time.Duration(math.Log2(float64(a.rank(f, 0)+1)) * float64(a.Wait) / 2)
+}
+
+func (a *Archiver) put(p *pacer, f *fileState) error {
+	if err := f.Site.Check(p.ctx); err != nil {
+		return err
+	}
+	r := a.catalogue.At(f.Volume)
+	size, write, err := a.prepare(p, r, f.Kind)
+	if err != nil {
+		f.nextPut = time.Now().Add(a.poll() << min(f.puts, 8))
+		return err
+	}
+	c, err := f.Site.Store(p.ctx, r, f.Kind, size, write)
+	if err != nil {
+		return err
+	}
+	// An archive that takes files and does not keep them is sent ever fewer.
+	f.own, f.nextPut = c.Version, time.Now().Add(a.Wait*time.Duration(min(1<<min(f.puts, 8), maxPutPause)))
+	f.puts++
+	if f.copies != nil {
+		f.copies[c.Version] = &copyState{seen: time.Now()}
+	}
+	return nil
+}
+
+// prepare returns the size of a file, and a function that writes it.
+func (a *Archiver) prepare(p *pacer, r *volume.Record, k volume.Kind) (size int64, write func(io.Writer) error, err error) {
+	previous := a.catalogue.Before(r)
+	if r.Number < a.Store.Base().Volumes { // its parts come over the network, and so only once
+		var file bytes.Buffer
+		size, err = volume.Write(&file, a.dropped(p, r, k, true), previous, r, k)
+		return size, func(to io.Writer) error { _, err := file.WriteTo(to); return err }, err
+	}
+	// The history is read twice, so that a file takes neither memory nor room on a disk that may be nearly full.
+	size = int64(r.Size)
+	write = func(to io.Writer) (err error) {
+		src := a.local(p)
+		defer src.Return()
+		size, err = volume.Write(to, src, previous, r, k)
+		return err
+	}
+	if k != volume.Common {
+		err = write(io.Discard)
+	}
+	return size, write, err
+}

@@ -1,0 +1,180 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/volume"
+)
+
+const (
+	// listingsPerRound bounds a survey's requests to an archive between two rounds of mending.
+	listingsPerRound = 3000
+	// scrubbers is how many of an operator's nodes read a file in full in each pass. The others only list it.
+	scrubbers = 2
+)
+
+// A mender is the state of the loop that makes lost files again.
+type mender struct {
+	*Archiver
+	pacer  *pacer
+	doubts map[cold.File]*fileState // dropped files of which no good copy is known
+
+	// A survey lists every dropped file. One begins at any sign of a loss, since losses come together.
+	surveyed uint64 // the volumes from this one on are done
+	survey   time.Time
+}
+
+func (a *Archiver) mendVolumes(ctx context.Context) {
+	m := &mender{Archiver: a, pacer: newPacer(ctx), doubts: make(map[cold.File]*fileState)}
+	for m.pacer.sleep(a.poll()) {
+		a.warn(ctx, "could not look for lost volumes", m.search())
+		a.warn(ctx, "could not make a lost file again", m.round())
+	}
+}
+
+// search gathers the files that reads and the scrub have missed, tries one volume by chance, and goes on with a survey.
+func (m *mender) search() error {
+	m.mu.Lock()
+	missed := slices.AppendSeq(m.scrubbed, maps.Keys(m.Reader.TakeDoubts()))
+	m.scrubbed = nil
+	m.mu.Unlock()
+	for _, f := range missed {
+		m.doubt(f)
+	}
+	dropped := m.Store.Base().Volumes
+	if dropped == 0 {
+		return nil
+	}
+	err := m.list(rand.Uint64N(dropped))
+	for i := 0; i < listingsPerRound/3 && m.surveyed > 0 && err == nil; i++ {
+		if err = m.list(m.surveyed - 1); err == nil {
+			m.surveyed--
+		}
+	}
+	return err
+}
+
+func (m *mender) doubt(f cold.File) {
+	dropped := m.Store.Base().Volumes
+	if m.doubts[f] != nil || f.Volume >= dropped {
+		return
+	}
+	m.doubts[f] = &fileState{File: f}
+	if m.surveyed == 0 && time.Since(m.survey) > 2*m.Wait {
+		m.surveyed, m.survey = dropped, time.Now()
+	}
+}
+
+// list doubts those files of a volume that have no copy. An archive that fails does not keep the other from being asked.
+func (m *mender) list(number uint64) (failure error) {
+	files, _ := m.files(number) // a node that was replaced answers for none
+	failed := make(map[*cold.Site]bool)
+	for _, f := range files {
+		if failed[f.Site] || m.doubts[f] != nil {
+			continue
+		}
+		copies, err := f.Site.Copies(m.pacer.ctx, m.catalogue.At(number), f.Kind)
+		if err != nil {
+			failure, failed[f.Site] = err, true
+		} else if len(copies) == 0 {
+			m.doubt(f)
+			m.doubts[f].lacking = time.Now()
+		}
+	}
+	return errors.Join(failure, m.pacer.pace())
+}
+
+// round looks at the doubtful files whose turn has come. A volume's common file comes first, since the others are checked against it.
+func (m *mender) round() (failure error) {
+	m.countLost()
+	defer m.countLost()
+	files := slices.SortedFunc(maps.Keys(m.doubts), func(a, b cold.File) int {
+		return cmp.Or(cmp.Compare(b.Volume, a.Volume), cmp.Compare(a.Kind, b.Kind))
+	})
+	failed, looks := make(map[*cold.Site]bool), 0
+	for _, f := range files {
+		state := m.doubts[f]
+		waiting := !state.lacking.IsZero() && time.Since(state.lacking) < m.turn(f) || state.puts == 0 && time.Now().Before(state.nextPut)
+		if failed[f.Site] || waiting {
+			continue
+		}
+		looks++
+		if looks > 3*maxInHand || m.pacer.ctx.Err() != nil {
+			break
+		}
+		wasLost := !state.lacking.IsZero() || state.puts > 0
+		if err := m.look(m.pacer, state, true, 0); err != nil {
+			failure, failed[f.Site] = fmt.Errorf("the file %v of volume %d: %w", f.Kind, f.Volume, err), !f.Site.Up()
+		}
+		if state.verified.IsZero() {
+			continue
+		}
+		delete(m.doubts, f)
+		if wasLost {
+			m.Log.Info("an archive has a lost file again", "archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String())
+		}
+	}
+	return failure
+}
+
+func (m *mender) countLost() {
+	volumes := make(map[uint64]bool)
+	for f, state := range m.doubts {
+		if !state.lacking.IsZero() || state.puts > 0 {
+			volumes[f.Volume] = true
+		}
+	}
+	m.lost.Store(int64(len(volumes)))
+}
+
+// Scrub checks the dropped volume that ends at a height, if one does. It returns the files of which it found no good copy,
+// and has those made again. It calls pace with the bytes that it has read. An archive that is down is left to its alert.
+func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int) error) (found []error, err error) {
+	if !a.Store.Base().Archived(height) {
+		return nil, nil
+	}
+	r := a.catalogue.Search(func(r *volume.Record) bool { return r.LastHeight >= height })
+	if r.LastHeight != height {
+		return nil, nil
+	}
+	files, _ := a.files(r.Number) // a node that was replaced answers for none
+	for _, f := range files {
+		bytes, damage := a.scrubFile(newPacer(ctx), f)
+		if errors.Is(damage, volume.ErrFalse) {
+			found = append(found, fmt.Errorf("%v: the file %v of volume %d: %w", f.Site, f.Kind, f.Volume, damage))
+		}
+		if damage != nil {
+			a.mu.Lock()
+			a.scrubbed = append(a.scrubbed, f)
+			a.mu.Unlock()
+		}
+		if err := pace(bytes); err != nil {
+			return found, err
+		}
+	}
+	return found, nil
+}
+
+func (a *Archiver) scrubFile(p *pacer, f cold.File) (bytes int, damage error) {
+	copies, err := f.Site.Copies(p.ctx, a.catalogue.At(f.Volume), f.Kind)
+	day := uint64(time.Now().Unix() / int64(24*time.Hour/time.Second)) // so that a node which is down leaves no file unread for good
+	if err != nil || len(copies) > 0 && a.rank(f, day*scrubbers) >= scrubbers {
+		return 0, nil
+	}
+	damage = fmt.Errorf("there is no copy: %w", volume.ErrFalse)
+	for _, c := range copies[:min(len(copies), checksPerLook)] {
+		bytes += int(c.Size)
+		if damage = a.verify(p, f, c); damage == nil {
+			break
+		}
+	}
+	return bytes, damage
+}

@@ -1,0 +1,32 @@
+// Package archive is where a node puts the files of its volumes: a folder here, or a bucket in package s3.
+//
+// An archive holds no key and is never believed. It may lose, change or withhold what it was
+// given, and other nodes write to it too. So a name may have several copies, any of which may be false.
+package archive
+
+import (
+	"context"
+	"io"
+)
+
+// An Archive is safe for concurrent use, and every call returns soon after its context ends.
+type Archive interface {
+	// Check fails if the archive is away, or is not set up to keep every copy.
+	Check(ctx context.Context) error
+	// Put adds a copy of so many bytes under a name. It destroys no other copy.
+	Put(ctx context.Context, name string, data io.Reader, size int64) (Copy, error)
+	// List returns the copies under a name, the oldest first.
+	List(ctx context.Context, name string) ([]Copy, error)
+	// Read fills buf from an offset of a copy.
+	Read(ctx context.Context, c Copy, buf []byte, offset int64) error
+	// Bytes returns the size of all copies whose names begin with a prefix, which ends in a slash.
+	Bytes(ctx context.Context, prefix string) (int64, error)
+	// String names the archive in logs, without any secret.
+	String() string
+}
+
+// A Copy is one version of a file.
+type Copy struct {
+	Name, Version string
+	Size          int64
+}

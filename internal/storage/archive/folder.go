@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+const (
+	// maxBlocked bounds the calls that wait for a folder's file system, which may be a network's and hang.
+	maxBlocked = 128
+	// staleDraft is the age at which a draft counts as left by a crash.
+	staleDraft = 24 * time.Hour
+)
+
+// A Folder is an archive in a file system. A name is a subfolder, and each copy is a file there that is
+// named for its hash, so equal copies are kept once. Whoever can write to it can also delete.
+type Folder struct {
+	fs      disk.FS
+	dir     string
+	blocked chan struct{}
+}
+
+// NewFolder returns the archive in dir, which is created when it is first written to.
+func NewFolder(fsys disk.FS, dir string) *Folder {
+	return &Folder{fsys, dir, make(chan struct{}, maxBlocked)}
+}
+
+func (f *Folder) String() string { return f.dir }
+
+func (f *Folder) path(name string) string {
+	return f.fs.PathJoin(append([]string{f.dir}, strings.Split(name, "/")...)...)
+}
+
+// await runs a call that cannot be interrupted, and leaves it behind if ctx ends first.
+func await[T any](ctx context.Context, f *Folder, call func() (T, error)) (none T, _ error) {
+	select {
+	case f.blocked <- struct{}{}:
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-f.blocked }()
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// Check implements Archive.
+func (f *Folder) Check(ctx context.Context) error {
+	_, err := await(ctx, f, func() (struct{}, error) { return struct{}{}, disk.MakeDir(f.fs, f.dir) })
+	return err
+}
+
+// Put implements Archive. The copy is durable when it returns.
+func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int64) (Copy, error) {
+	return await(ctx, f, func() (Copy, error) {
+		dir := f.path(name)
+		if err := disk.MakeDir(f.fs, dir); err != nil {
+			return Copy{}, err
+		}
+		draft := f.fs.PathJoin(dir, rand.Text()+disk.DraftSuffix)
+		version, err := f.writeDraft(draft, data, size)
+		if err == nil {
+			err = f.fs.Rename(draft, f.fs.PathJoin(dir, version))
+		}
+		if err != nil {
+			_ = f.fs.Remove(draft) // otherwise a later List removes it
+			return Copy{}, err
+		}
+		return Copy{name, version, size}, disk.SyncDir(f.fs, dir)
+	})
+}
+
+func (f *Folder) writeDraft(path string, data io.Reader, size int64) (version string, err error) {
+	file, err := f.fs.Create(path, disk.Category)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	written, err := io.Copy(io.MultiWriter(hash, file), data)
+	if err == nil && written != size {
+		err = fmt.Errorf("%d bytes came, and not %d", written, size)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:16]), errors.Join(err, file.Close())
+}
+
+// List implements Archive.
+func (f *Folder) List(ctx context.Context, name string) ([]Copy, error) {
+	return await(ctx, f, func() (copies []Copy, _ error) {
+		versions, err := f.fs.List(f.path(name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		times := make(map[string]time.Time)
+		for _, version := range versions {
+			path := f.fs.PathJoin(f.path(name), version)
+			info, err := f.fs.Stat(path)
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+			case err != nil:
+				return nil, err
+			case !strings.HasSuffix(version, disk.DraftSuffix):
+				copies, times[version] = append(copies, Copy{name, version, info.Size()}), info.ModTime()
+			case time.Since(info.ModTime()) > staleDraft:
+				_ = f.fs.Remove(path) // it only takes room
+			}
+		}
+		slices.SortFunc(copies, func(a, b Copy) int { return times[a.Version].Compare(times[b.Version]) })
+		return copies, nil
+	})
+}
+
+// Read implements Archive. If ctx ends, buf may still be written to afterwards.
+func (f *Folder) Read(ctx context.Context, c Copy, buf []byte, offset int64) error {
+	_, err := await(ctx, f, func() (int, error) {
+		file, err := f.fs.Open(f.fs.PathJoin(f.path(c.Name), c.Version))
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		return io.ReadFull(io.NewSectionReader(file, offset, int64(len(buf))), buf)
+	})
+	return err
+}
+
+// Bytes implements Archive.
+func (f *Folder) Bytes(ctx context.Context, prefix string) (int64, error) {
+	return await(ctx, f, func() (int64, error) { return f.bytesIn(f.path(prefix)) })
+}
+
+func (f *Folder) bytesIn(path string) (total int64, err error) {
+	info, err := f.fs.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case !info.IsDir():
+		return info.Size(), nil
+	}
+	names, err := f.fs.List(path)
+	for i := 0; i < len(names) && err == nil; i++ {
+		var size int64
+		size, err = f.bytesIn(f.fs.PathJoin(path, names[i]))
+		total += size
+	}
+	return total, err
+}

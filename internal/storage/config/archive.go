@@ -1,0 +1,60 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Archive holds a node's settings for moving old history off its disk.
+type Archive struct {
+	// Archives bound the disk: at the grid's peak it grows by 25 bytes a trade in place of 250. There are none by default,
+	// because only the operator knows a place that will last. Name one in any deployment. See journal/archive.md.
+	Archives []string `toml:"archives,omitempty" comment:"Where this operator's nodes put old history: one or two of a folder and s3://BUCKET/PREFIX?endpoint=URL&credentials=FILE. Without any, the node keeps everything. Optional."`
+
+	VolumeTrades    int    `toml:"volume_trades,omitempty" comment:"The trades in a volume. Give every node of the ledger the same. The default is 1048576. Optional."`
+	HotVolumes      int    `toml:"hot_volumes,omitempty" comment:"The latest volumes that stay on the disk, beside those of this epoch and the last. The default is 32. Optional."`
+	DropWaitSeconds uint32 `toml:"drop_wait_seconds,omitempty" comment:"How long an archive must have had a volume before the node reads it back and drops it. The default is 300. Optional."`
+}
+
+// The bounds of Archive's settings.
+const (
+	maxArchives     = 2
+	maxVolumeTrades = 1 << 22
+)
+
+// Check returns what is wrong with the settings, but for the form of a bucket's URL.
+func (a *Archive) Check() error {
+	switch {
+	case len(a.Archives) > maxArchives:
+		return fmt.Errorf("archives: lists %d; name one or two", len(a.Archives))
+	case len(a.Archives) == maxArchives && a.Archives[0] == a.Archives[1]:
+		return fmt.Errorf("archives: lists one place twice; name another, or only one")
+	case a.VolumeTrades < 0 || a.VolumeTrades > maxVolumeTrades:
+		return fmt.Errorf("volume_trades: is %d; choose from 1 to %d, or leave it out", a.VolumeTrades, maxVolumeTrades)
+	case a.HotVolumes < 0:
+		return fmt.Errorf("hot_volumes: is %d; choose 1 or more, or leave it out", a.HotVolumes)
+	case len(a.Archives) == 0 && (a.VolumeTrades != 0 || a.HotVolumes != 0 || a.DropWaitSeconds != 0):
+		return fmt.Errorf("archives: is missing, so the settings for volumes would do nothing; name a folder or a bucket")
+	}
+	return nil
+}
+
+// resolve makes the folders count from base, and checks the settings of a node whose data is in dir.
+func (a *Archive) resolve(base, dir string) error {
+	for i := range a.Archives {
+		place := &a.Archives[i]
+		if strings.Contains(*place, "://") {
+			continue
+		}
+		if *place == "" {
+			return fmt.Errorf("archives: has an empty entry; name a folder or a bucket")
+		}
+		if err := Locate("archives", place, base); err != nil {
+			return err
+		}
+		if inside(dir, *place) {
+			return fmt.Errorf("archives: %s lies inside dir, so emptying that would destroy the archive; name a folder elsewhere", *place)
+		}
+	}
+	return a.Check()
+}
