@@ -46,7 +46,7 @@ type copyState struct {
 	unreadable int
 }
 
-func (c *copyState) false() bool { return c.unreadable >= maxUnreadable }
+func (c *copyState) isFalse() bool { return c.unreadable >= maxUnreadable }
 
 // look lists a file's copies, and puts one if there is none and this node's turn has come.
 // With readBack it also verifies a copy that it has seen for so long.
@@ -64,7 +64,7 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 				return err
 			}
 		}
-		if state.false() {
+		if state.isFalse() {
 			continue
 		}
 		f.listed, f.lacking = true, time.Time{}
@@ -94,7 +94,7 @@ func (f *fileState) candidates(copies []archive.Copy) (worthy []archive.Copy) {
 			f.copies[c.Version] = &copyState{seen: time.Now()}
 		}
 		switch state := f.copies[c.Version]; {
-		case state.false():
+		case state.isFalse():
 		case c.Version == f.own || state.sound:
 			worthy = slices.Insert(worthy, 0, c)
 		default:
@@ -119,7 +119,7 @@ func (a *Archiver) readBack(p *pacer, f *fileState, c archive.Copy) error {
 	case errors.Is(err, cold.ErrUnreachable):
 		state.unreadable++
 	}
-	if !state.false() {
+	if !state.isFalse() {
 		return err
 	}
 	f.metFalse = true

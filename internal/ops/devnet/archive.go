@@ -1,11 +1,13 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/archive/s3"
@@ -38,9 +40,10 @@ func (a Archiving) settings(operator string) (config.Archive, error) {
 	return settings, err
 }
 
-func (a Archiving) check(nodes int) error {
-	if a.Operators < 0 || a.Operators > nodes {
-		return code.BadConfig.Errorf("operators: is %d; with %d nodes, choose from 1 to %[2]d", a.Operators, nodes)
+func (a Archiving) check(dealers, nodes int) error {
+	most := quorum.Size(dealers).Threshold() - 1
+	if least := (dealers + most - 1) / most; a.Operators != 0 && (a.Operators < least || a.Operators > nodes) {
+		return code.BadConfig.Errorf("operators: is %d, but each needs a node and may hold %d of the %d seats at most; choose from %d to %d", a.Operators, most, dealers, least, nodes)
 	}
 	if a.Archive == "" && (a.VolumeTrades != 0 || a.HotVolumes != 0) {
 		return code.BadConfig.Errorf("archive: is missing; volumes need a folder or a bucket to move to")
@@ -84,13 +87,12 @@ func operatorName(number int) string { return fmt.Sprint("utility-", number) }
 
 // operatorOf returns who runs node i. Operators run whole pools, unless there are more of them than seats.
 func (o Options) operatorOf(i int) string {
-	switch {
-	case o.Operators == 0:
-		return operatorName(i % o.Dealers % defaultOperators)
-	case o.Operators <= o.Dealers:
-		return operatorName(i % o.Dealers % o.Operators)
+	seat, operators := i%o.Dealers, cmp.Or(o.Operators, defaultOperators)
+	if o.Operators <= o.Dealers {
+		return operatorName(seat % operators)
 	}
-	return operatorName(i % o.Operators)
+	sharing := (operators - seat + o.Dealers - 1) / o.Dealers
+	return operatorName(seat + i/o.Dealers%sharing*o.Dealers)
 }
 
 // Archives returns those of a node.

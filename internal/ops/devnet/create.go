@@ -73,7 +73,7 @@ func (o Options) Check() error {
 	case o.Round < time.Second || o.Round > genesis.MaxRound:
 		return code.BadConfig.Errorf("round: is %v; choose from a second to a year", o.Round)
 	}
-	return o.Archiving.check(o.Nodes)
+	return o.Archiving.check(o.Dealers, o.Nodes)
 }
 
 func (o Options) withDefaults() Options {
