@@ -318,7 +318,6 @@ func forge(t *testing.T, data []byte, change func(key, value []byte) []byte) []b
 	return out.Bytes()
 }
 
-
 // flipLast changes the end of a value: a reader's tag in a manifest, a signature in a seal, a piece in a column.
 func flipLast(_, value []byte) []byte {
 	value[len(value)-2] ^= 1
