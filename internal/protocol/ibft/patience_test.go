@@ -34,8 +34,8 @@ func TestWaitsFollowASlowDealerAsSoonAsTheDeadMakeItNeeded(t *testing.T) {
 	}
 }
 
-// The liars time out and leave, and each comes back for its turn alone. One honest turn has timed out.
-func TestOnlyOneLiarGainsByComingAndGoing(t *testing.T) {
+// The liars time out and leave, and each comes back for its turn alone. Two honest turns have timed out.
+func TestOnlyTwoLiarsGainByComingAndGoing(t *testing.T) {
 	const n quorum.Size = 64
 	liars := only(n.Faulty()) - 1
 	for _, outcome := range []Outcome{Sealed, TimedOut} {
@@ -43,14 +43,16 @@ func TestOnlyOneLiarGainsByComingAndGoing(t *testing.T) {
 		for liar := range liars.Each() {
 			p.Ended(Attempt{Turn: 1, Proposer: liar, Lasted: LeastWait}, TimedOut)
 		}
-		p.Ended(Attempt{Turn: 1, Proposer: 63, Lasted: LeastWait, Absent: liars}, TimedOut)
+		for _, honest := range []int{62, 63} {
+			p.Ended(Attempt{Turn: 1, Proposer: honest, Lasted: LeastWait, Absent: liars}, TimedOut)
+		}
 		if wait := p.Wait(Attempt{Turn: 1, Absent: liars}); wait != failedNeed {
 			t.Errorf("with no room for a liar, the wait after a lost turn is %v", wait)
 		}
 		for liar := range liars.Each() {
 			a := Attempt{Turn: uint64(liar), Proposer: liar, Absent: liars &^ only(liar)}
 			a.Lasted = p.Wait(a)
-			if a.Lasted > LeastWait && liar > 0 {
+			if a.Lasted > LeastWait && liar > 1 {
 				t.Errorf("liar %d gets %v", liar, a.Lasted)
 			}
 			p.Ended(a, outcome)

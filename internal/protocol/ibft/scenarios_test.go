@@ -123,7 +123,7 @@ func TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds(t *testing.T) {
 func TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars(t *testing.T) {
 	t.Parallel()
 	for _, faulty := range sized([]fault{burn}, []fault{burn, late, mix}) {
-		for extra := range Time(4) {
+		for extra := range Time(12) { // few partitions end in a liar's long turn
 			holds(t, scenario{Seats: 4, Faulty: faulty, Outage: 10*time.Minute + extra*19*second, For: second}, 10*second)
 		}
 	}
