@@ -1,6 +1,9 @@
 package fetch
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A trial measures one way of working through a backlog: with the slow preferred peers, or without.
@@ -77,6 +80,16 @@ func (b *bypass) note(now time.Time, r *Request, outcome Outcome, took time.Dura
 func (s *Scheduler) prefers(now time.Time, search *Search, p *peer) bool {
 	bypassed := s.bypass.on && search.Parts > 1 && now.Sub(p.slow) < trialLife
 	return p.preferable(now, &s.window) && !bypassed
+}
+
+// backlog reports whether pieces wait that could do without their preferred peers. On a long link those that
+// only wait behind manifests do not count, since a trial there costs more than the link may have to spare.
+func (s *Scheduler) backlog() bool {
+	queued := func(search *Search) bool { return search.Priority == Manifests && search.timely == 0 }
+	if s.Far() && !s.bypass.on && slices.ContainsFunc(s.searches, queued) {
+		return false
+	}
+	return slices.ContainsFunc(s.searches, (*Search).waits)
 }
 
 // waits reports whether a search that could bypass its preferred peers has no request under way.

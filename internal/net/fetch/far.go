@@ -90,7 +90,11 @@ func (s *Scheduler) hasRoom(now time.Time, search *Search, p *peer) bool {
 	if f := p.flow(search); s.Far() && search.Priority != Live && f.timely >= f.capacity(now) {
 		return false
 	}
-	return p.hasRoom(now, search.class(), s.limit(search))
+	window := s.limit(search)
+	if s.Far() && search.Priority == Columns && len(search.tiers) == 0 { // a lone pool mate must be able to fill the link
+		window += window * 3 / 4
+	}
+	return p.hasRoom(now, search.class(), window)
 }
 
 // headStart gives a quarter of a long link's window to copies of columns, ahead of their priority. They all

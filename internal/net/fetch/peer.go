@@ -35,6 +35,7 @@ type peer struct {
 	rebased  int       // see window
 	served   time.Time // when it last answered in time
 	slow     time.Time // when it last took slowAnswer or longer
+	missed   time.Time // when a late request to it last ended
 	used     time.Time
 }
 

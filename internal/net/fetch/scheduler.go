@@ -178,7 +178,7 @@ func (s *Scheduler) Step(now time.Time) (out Output) {
 		}
 	}
 	s.searches = slices.DeleteFunc(s.searches, func(search *Search) bool { return search.over })
-	s.bypass.step(now, slices.ContainsFunc(s.searches, (*Search).waits))
+	s.bypass.step(now, s.backlog())
 	for _, r := range s.timely {
 		if due := s.deadline(r); r.arrived.IsZero() && (out.Next.IsZero() || due.Before(out.Next)) {
 			out.Next = due
@@ -516,7 +516,7 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 		p.flow(r.Search).deliver(now, r.Bytes)
 	}
 	if answered && (full || outcome == Last && r.Search.Wait == 0) {
-		if s.isDealer(p.Key) {
+		if s.isDealer(p.Key) && (full || s.inFlight[1] == 0) { // a short answer overtakes long ones, which would then all seem late
 			w.sample(sample{p.Key, r.began, took})
 		}
 		if took < w.proven { // one prompt dealer ends the proof
@@ -526,14 +526,11 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 			w.backOff = 0
 		}
 	}
-	switch {
-	case answered && full:
-		w.adjust(r, took)
-	case answered && outcome != False && r.Search.Bytes > 0 && w.overflowed(took):
-		w.shrink(r) // on a link that drops packets, most slow answers come after another peer's
+	if answered && outcome != False {
+		w.learn(r, full, took)
 	}
-	if answered && r.late && r.pressing && outcome != False && r.Search.Wait == 0 && r.Search.Priority != Live {
-		w.overflow(r, took)
+	if r.late {
+		p.missed = now
 	}
 	switch waited := took - r.Search.Wait; {
 	case outcome == False:

@@ -57,6 +57,7 @@ type window struct {
 	backOff time.Duration // the patience after requests that met only silence
 	trip    time.Duration // the quickest answer of a dealer, if that was under maxPatience, or zero
 	proven  time.Duration // the round trip of a link that over f dealers have shown to be long, or zero
+	dropped time.Time     // when a late answer was last taken for a dropped packet
 	filled  time.Time     // when an answer last found the queue at its target
 
 	last, jitter time.Duration // the time of the last answer, and the mean change from one to the next (RFC 3550)
@@ -147,11 +148,33 @@ func (w *window) silence() {
 	w.backOff = min(max(minPatience, w.backOff)*3/2, maxPatience)
 }
 
+// learn moves the window after an answer that was not false.
+func (w *window) learn(r *Request, full bool, took time.Duration) {
+	if full {
+		w.count(r.arrived, r.Bytes)
+	}
+	// A peer that is late again while dealers are prompt says nothing of the link. Liars could otherwise keep the window shut.
+	if r.late && !r.preferred && r.arrived.Sub(r.peer.missed) < maxPenalty && w.median > 0 && !w.overflowed(2*w.median) {
+		return
+	}
+	switch {
+	case full:
+		w.adjust(r, took)
+	case r.Search.Bytes > 0 && w.overflowed(took):
+		w.shrink(r) // on a link that drops packets, most slow answers come after another peer's
+	}
+	if r.late && r.pressing && !r.tiny() && r.Search.Wait == 0 && r.Search.Priority != Live {
+		w.overflow(r, took)
+	}
+}
+
+// tiny reports whether an answer takes a packet or two, which is too little to overflow a queue.
+func (r *Request) tiny() bool { return r.Search.Bytes > 0 && r.Search.Bytes <= 2*minCharge }
+
 // adjust moves the window after a verified answer. The queueing delay is measured against the
 // sender's own quickest answer, so that a distant peer does not pass for a full link, and a near
 // liar cannot make the others look slow.
 func (w *window) adjust(r *Request, took time.Duration) {
-	w.count(r.arrived, r.Bytes)
 	w.floor = max(w.floor, w.distance())
 	p, base := r.peer, w.floor
 	known := p.rebased == w.rebased && p.quickest > 0
@@ -183,16 +206,27 @@ func (w *window) adjust(r *Request, took time.Duration) {
 	// On a busy machine answers are delayed whatever the window. So delay alone does not take it
 	// below what keeps up the recent rate, as in TCP Westwood.
 	least := min(w.bytes, max(narrowWindow, int(w.rate*(base+target).Seconds())))
+	overflowed := w.overflowed(took)
+	if w.proven > 0 && r.preferred && known { // a pool mate that is always slow must not shut the window
+		overflowed = took > base+overflowDelay
+	}
 	switch {
-	case w.overflowed(took):
-		gain, least = -0.5, narrowWindow
+	case overflowed:
+		gain, least = -0.5, w.leastAfter(r)
 	case gain > 0 && !r.pressing:
 		return
 	}
 	if gain <= 0 && known {
 		w.filled = r.arrived
 	}
-	if w.distance() > 0 && r.arrived.Sub(w.filled) < steadyFor && !w.overflowed(took) {
+	if w.distance() > 0 && r.arrived.Sub(w.filled) < steadyFor && !overflowed {
+		gain /= damping
+	}
+	// The answers that a short queue lets through are prompt however many it drops, so after a drop only the rate can justify more.
+	if gain > 0 && r.arrived.Sub(w.dropped) < sampleLife && w.rate <= narrowRate && w.distance() == 0 && r.Search.Priority != Blocks && !r.tiny() {
+		if float64(w.bytes) >= w.rate*(took+queueTarget).Seconds() {
+			return
+		}
 		gain /= damping
 	}
 	step := r.Bytes
@@ -203,23 +237,29 @@ func (w *window) adjust(r *Request, took time.Duration) {
 }
 
 // shrink is adjust for a slow answer that was of no use.
-func (w *window) shrink(r *Request) { w.bytes = max(narrowWindow, w.bytes-min(r.Bytes, w.bytes)/2) }
+func (w *window) shrink(r *Request) {
+	w.bytes = max(w.leastAfter(r), w.bytes-min(r.Bytes, w.bytes)/2)
+}
+
+// leastAfter returns how far a slow answer may cut the window. On a link that is proven long that takes
+// seconds to open again, so the answers of one round trip together cut it by half at most.
+func (w *window) leastAfter(r *Request) int {
+	if w.proven == 0 {
+		return narrowWindow
+	}
+	return max(narrowWindow, min(w.bytes, r.window/2))
+}
 
 // overflow notes a late answer to a request that was made while the window was well used. A link with a short queue
 // drops packets before it delays them, so the answers that come in time show nothing, and go on opening the window.
 // It is therefore cut to what keeps up the recent rate. Liars can answer late too, so it applies only up to narrowRate.
 // The first answers over a long link are late for their distance alone, and do not count.
-// On a link that is proven long the cut is by half at most, since the window takes seconds to open again.
 func (w *window) overflow(r *Request, took time.Duration) {
 	if w.rate > narrowRate || took <= w.distance()+minPatience || w.proven > 0 && took <= w.patience() {
 		return
 	}
 	trip := max(w.floor, w.quickest())
-	least := narrowWindow
-	if w.proven > 0 {
-		least = max(least, r.window/2)
-	}
-	w.bytes = min(w.bytes, max(least, int(w.rate*(trip+queueTarget).Seconds())))
+	w.bytes, w.dropped = min(w.bytes, max(w.leastAfter(r), int(w.rate*(trip+queueTarget).Seconds()))), r.arrived
 }
 
 // count keeps rate at the best of the last few seconds.

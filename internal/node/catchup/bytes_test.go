@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -280,11 +279,9 @@ func TestCatchingUpOverALongLink(t *testing.T) {
 
 func TestCatchingUpOverALongAndFullLinkBesideLiars(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
-		for seed := range uint64(8) { // about one seed in eight is in time
-			catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return boaster{} }, false, seed)
-		}
-	})
+	for seed := range uint64(8) {
+		catchUpOver(t, farAtPeak.contents, 1.25, func() liar { return boaster{} }, false, seed)
+	}
 }
 
 // catchUpAt runs each ledger over links of so many times its growth.
@@ -370,12 +367,13 @@ func TestLateAnswersDoNotStarveARebuildOnASlowLink(t *testing.T) {
 	rebuildOnASlowLink(t, 100)
 }
 
-// Where the rate is low enough for late answers to cut the window, they still starve a rebuild on one seed in four.
+// Where the rate is low enough for late answers to cut the window, liars that are often late must not starve a rebuild.
 func TestLateAnswersNeverStarveARebuildOnASlowLink(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 72, `and the columns of`, func(t *testing.T) {
-		for seed := uint64(101); seed < 132; seed++ {
+	for seed := uint64(101); seed < 132; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			rebuildOnASlowLink(t, seed)
-		}
-	})
+		})
+	}
 }

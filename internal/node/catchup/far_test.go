@@ -70,25 +70,23 @@ func (slowMate) serve(w *world, had uint64, _ time.Duration, reply func(uint64, 
 // This is rule 7. The node has the time that F3 allows for rebuilding every column.
 func TestAFarNodeRebuildsBesideASlowMate(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 115, `and the columns of`, func(t *testing.T) {
-		const rate, missed = 2e6, 100
-		c := contents{batches: 2, manifestBytes: 4500, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}
-		for seed := range uint64(16) {
-			w := newWorld(t, 13, 1, seed)
-			w.blockBytes, w.steps = 6<<10, true
-			w.sealed, w.idle, w.hints, w.contents = missed, true, false, c
-			for _, dealer := range w.dealers() {
-				dealer.tip, dealer.life = w.sealed, bystander
-			}
-			n := w.nodes[13]
-			w.nodes[n.seat].liar = slowMate{}
-			n.link = &link{rate: rate, roundTrip: 600 * time.Millisecond, tcp: make(map[route]*connection)}
-			w.start(n)
-			backlog := float64(missed * (w.blockBytes + c.attached(true, true) + w.size.Faulty()*c.attached(false, true)))
-			limit := 10*time.Second + time.Duration(3*backlog/rate*1e9)
-			if !w.until(limit, func() bool { return n.complete() == w.sealed }) {
-				w.failf("after %v the node has %d of %d blocks, and the columns of %d", limit, n.tip, w.sealed, n.complete())
-			}
+	const rate, missed = 2e6, 100
+	c := contents{batches: 2, manifestBytes: 4500, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}
+	for seed := range uint64(16) {
+		w := newWorld(t, 13, 1, seed)
+		w.blockBytes, w.steps = 6<<10, true
+		w.sealed, w.idle, w.hints, w.contents = missed, true, false, c
+		for _, dealer := range w.dealers() {
+			dealer.tip, dealer.life = w.sealed, bystander
 		}
-	})
+		n := w.nodes[13]
+		w.nodes[n.seat].liar = slowMate{}
+		n.link = &link{rate: rate, roundTrip: 600 * time.Millisecond, tcp: make(map[route]*connection)}
+		w.start(n)
+		backlog := float64(missed * (w.blockBytes + c.attached(true, true) + w.size.Faulty()*c.attached(false, true)))
+		limit := 10*time.Second + time.Duration(3*backlog/rate*1e9)
+		if !w.until(limit, func() bool { return n.complete() == w.sealed }) {
+			w.failf("after %v the node has %d of %d blocks, and the columns of %d", limit, n.tip, w.sealed, n.complete())
+		}
+	}
 }

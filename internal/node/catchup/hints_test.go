@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // A shortener serves true blocks in full and in time, but says that it has only one more.
@@ -120,9 +118,7 @@ func TestLyingStandbysCannotKeepADealerBehind(t *testing.T) {
 // Replies that are shorter than a range must be asked for one after another.
 func TestShortRepliesDoNotKeepADealerBehind(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 71, `the dealer is at block`, func(t *testing.T) {
-		restart{newShortener, newStaller, 536, replyBlocks}.within(t, f3Time, 64)
-	})
+	restart{newShortener, newStaller, 536, replyBlocks}.within(t, f3Time, 64)
 }
 
 // Liars that are the first to answer set the patience, and become the peers that have lately served the

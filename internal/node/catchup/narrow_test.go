@@ -3,8 +3,6 @@ package catchup_test
 import (
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // returnOverANarrowLink is `make test-narrow` in the simulator. A node has missed 20 s at 500 trades a second, and
@@ -46,8 +44,6 @@ func TestANodeReturnsOverANarrowLinkThatDropsPackets(t *testing.T) {
 // Batches are this large when few blocks are made. A few pieces at once then make every answer late.
 func TestLargeBatchesCrossANarrowLink(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 72, `times its backlog`, func(t *testing.T) {
-		returnOverANarrowLink(t, 0, 42<<10)
-		returnOverANarrowLink(t, 30e3, 42<<10)
-	})
+	returnOverANarrowLink(t, 0, 42<<10)
+	returnOverANarrowLink(t, 30e3, 42<<10)
 }
