@@ -424,5 +424,5 @@ verified block (`TestStandbysConfirmARevocation`).
 | P31 | Liars hold a batch only for [their own turns to propose](../docs/spec/ordering.md#how-long-faulty-seats-can-hold-a-batch). Timeouts grow until an honest committee can meet them, and liars can keep them neither down nor up. | `TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait`, `TestWaitsGrowUntilHonestTurnsSeal`, `TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds`, all in simulated time; `expect` in `lockers`. Honest turns are lost until the waits have grown ([bug 202](bugs/202-limits-that-cometbft-met.md)) |
 | P32 | [Frames](../docs/spec/gateway.md#frames) and Connect give the same answers under the same limits. A few members or strangers cannot keep the rest out of a gateway, and a slow or lying gateway cannot hold its controllers ([the limits](../docs/threat-model.md#limits-that-remain)). | The tests of the API, the gateway and the SDK run once each way; `TestMembersCannotKeepOutAnother`, `TestStrangersCannotKeepOutStatusOrDecrees`, `TestALyingGatewayCannotHoldItsControllers`. Nor can thousands keep settlement from its pages: `TestNoCrowdCanEndAGrantHoldersPage` |
 | P33 | [The beat](../internal/gateway/pipeline/doc.go) and the reserve affect only speed. A lying gateway delays a block by at most half a beat. The reserve gets its shares whenever the other seats fall short of a quorum, so P2 and P16 hold with it. | `TestALyingGatewayDelaysABlockByHalfABeat`, `TestTheBeatStretchesOnlyForAStandingQueue`, `TestTheReserveIsCalledUpOnlyWhenNeeded`, `TestForgedAcksDoNotDismissTheReserve` |
-| P34 | [A node that is behind](../docs/spec/fetching.md) floods no slow link, gets every piece that an honest peer serves, and catches up over a link of 1.25 times the ledger's growth. | `TestSilenceDoesNotOpenTheWindow`, `TestLiarsAreMetOnceForAWholeBacklog`, `TestCatchingUpOverAnyLink`, `TestCatchingUpOverALongLink`, `TestLiarsAloneCannotMakeALinkSeemLong`, in simulated time. *Broken* on a link of 250 KB/s ([bug 72](bugs/72-narrow-links.md)), with a round trip of 600 ms beside liars or while trades go on ([bug 115](bugs/115-long-round-trips.md)), and by liars who time or shorten their replies ([bug 71](bugs/71-lying-standbys-hints.md)). |
+| P34 | [A node that is behind](../docs/spec/fetching.md) floods no slow link, gets every piece that an honest peer serves, and catches up over a link of 1.25 times the ledger's growth. | `TestSilenceDoesNotOpenTheWindow`, `TestLiarsAreMetOnceForAWholeBacklog`, `TestCatchingUpOverAnyLink`, `TestCatchingUpOverALongLink`, `TestLiarsAloneCannotMakeALinkSeemLong`, in simulated time. *Broken* with a round trip of 600 ms beside liars or while trades go on ([bug 115](bugs/115-long-round-trips.md)). |
 | P35 | A process that has waited 10 s for one thing [logs what it is and, where it knows, who could end the wait](../docs/runbook.md#stalled-ledger). | `TestEachProcessLogsWhatItWaitsForAndFromWhom`, `TestOnlyAWaitForOneItemThatLastsIsLogged` |

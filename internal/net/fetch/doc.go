@@ -8,7 +8,10 @@
 //     quickest (more if delays are erratic), and shrinks when it takes longer, but not below what keeps up the
 //     recent rate. It halves when two waves of requests in a row meet silence, down to 64 KiB. Any answer that
 //     takes over 750 ms shrinks it, even one that is no longer needed. At rates up to 512 KiB/s, a late answer is
-//     taken for a dropped packet, and cuts a well used window to what keeps up the recent rate.
+//     taken for a dropped packet, and cuts a well used window to what keeps up the recent rate. For
+//     10 s after that, manifests and columns of over 2 KiB open it only in quarter steps, and as far as the rate
+//     justifies. A late answer moves nothing if its sender was late in the last two minutes, is no pool mate, and
+//     dealers are prompt. One of up to 2 KiB is not taken for a dropped packet.
 //  2. A share for each peer. A peer may hold two requests, one more for each answer in time, and at most half of
 //     the window. After a penalty it starts again from two. One whose share is full of late requests gets one more
 //     each 500 ms.
@@ -17,7 +20,8 @@
 //     background work never delays them.
 //  4. A late request is replaced, and not cancelled. It leaves the window, and its answer is still used. An answer
 //     that has arrived is never late, however long it then waits for a core. A request is late after six times the
-//     median of the last five dealers, but between 250 ms and 1 s. For a vote it is late after 40 ms, and half as
+//     median of the last five dealers, but between 250 ms and 1 s. A short answer is left out of that median while
+//     other background requests are open. For a vote it is late after 40 ms, and half as
 //     long again in each wave. Any request is given up after 10 s.
 //  5. A search asks each peer once, in a random order, and has no deadline. Background work mostly draws peers that
 //     have lately served it. A search for blocks does not favour one whose last answer took over 250 ms while the
@@ -44,8 +48,9 @@
 //     height, apart from the handshake. A link is proven long once f + 1 dealers have been timed within 10 minutes,
 //     and the quickest took between 250 ms and 1 s. One of them is honest. One prompt answer from any dealer ends
 //     the proof. While it holds:
-//     - The round trip is added to the 1 s of rule 4, and three of them to the "last second" of rule 7. A late answer
-//     cuts the window by half at most.
+//     - The round trip is added to the 1 s of rule 4, and three of them to the "last second" of rule 7. The answers of
+//     one round trip cut the window by half at most, and a pool mate's delay is counted from its own quickest.
+//     - A pool mate may hold seven eighths of the window. Rule 7 begins no trial while manifests wait for room.
 //     - A node that may be behind connects to all dealers and to its pool mates at once, and at most once a minute.
 //     It also does so at its start if no dealer has answered within a second, since the proof takes five round
 //     trips.
@@ -60,18 +65,10 @@
 // # Limits
 //
 //   - A link that cannot carry 64 KiB, or one piece, in a second carries some pieces twice.
-//   - On a link of 250 KB/s, with batches of about 40 KB or more, a node can take in over twice its backlog and
-//     miss F3's time. A node that rebuilds every column over a link of under 1 MB/s, with erratic delays and liars
-//     that answer late, can miss it too. That is an open bug (72).
-//   - Liars that are the first to answer a returning node, and whose replies are short, can still make it miss F3's
-//     time now and then. That is an open bug (71).
 //   - With a round trip of 600 ms a node can miss F3's time beside liars, or while the ledger grows, or in the 10
 //     minutes after its link became that long. It can also miss it on an idle ledger with no liars: with columns of
 //     about 90 KB or more, with a dead pool mate, or at 850 ms. A round trip of 1 s or more is not allowed for.
 //     That is an open bug (115).
-//   - On such a link rule 7 can fail to leave out a slow pool mate, honest or not. That mate then holds the copying
-//     to about one large column a second for as long as the backlog lasts, though rebuilding would gain more. That
-//     breaks rule 7 and F3, and is part of the same open bug.
 //   - Rule 9 counts the dealers of the epoch that the node has reached. If over f of those have turned liars since
 //     they left, they can add under a second to each wait until one honest dealer of that epoch, or of one that the
 //     node then reaches, is prompt.

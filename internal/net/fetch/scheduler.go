@@ -537,9 +537,12 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 		s.Refute(now, r.From)
 	case outcome == Failed && waited >= Timeout:
 		p.strike(now, waited)
-		// Otherwise searches for lost pieces would wait for this peer one after another.
+		// Otherwise searches for lost pieces would wait for this peer one after another. A pool mate that has
+		// lately served keeps its place, or one request that the link has lost would have every waiting column rebuilt.
 		for _, search := range s.searches {
-			search.strikeOff(p)
+			if now.Sub(p.served) > trialLife || !slices.Contains(search.preferred, p) {
+				search.strikeOff(p)
+			}
 		}
 	case outcome == Failed: // a prompt refusal costs nothing, and a partition should leave no long grudge
 		if waited > w.patience() {

@@ -115,7 +115,7 @@ func TestLyingStandbysCannotKeepADealerBehind(t *testing.T) {
 	}
 }
 
-// Replies that are shorter than a range must be asked for one after another.
+// The replies are shorter than a range would be, and the liars claim only one block more.
 func TestShortRepliesDoNotKeepADealerBehind(t *testing.T) {
 	t.Parallel()
 	restart{newShortener, newStaller, 536, replyBlocks}.within(t, f3Time, 64)

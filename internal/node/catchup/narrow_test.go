@@ -8,10 +8,14 @@ import (
 // returnOverANarrowLink is `make test-narrow` in the simulator. A node has missed 20 s at 500 trades a second, and
 // returns over 250 KB/s with a queue of so many bytes, or one without limit. Nobody lies, and the ledger is idle.
 func returnOverANarrowLink(t *testing.T, queue float64, batchBytes int) {
+	returnOnSeeds(t, queue, batchBytes, 0, 16)
+}
+
+func returnOnSeeds(t *testing.T, queue float64, batchBytes int, first, end uint64) {
 	const rate = 250e3
 	c := contents{batches: 4, manifestBytes: batchBytes * 4 / 7, columnBytes: batchBytes * 3 / 7, syncTime: 20 * time.Millisecond}
 	missed := 700 << 10 / batchBytes
-	for seed := range uint64(16) {
+	for seed := first; seed < end; seed++ {
 		w := newWorld(t, 64, 65, seed)
 		w.blockBytes, w.steps = 10<<10, true
 		w.sealed, w.idle, w.hints, w.contents = uint64(missed), true, false, c
@@ -39,6 +43,12 @@ func TestANodeReturnsOverANarrowLink(t *testing.T) {
 func TestANodeReturnsOverANarrowLinkThatDropsPackets(t *testing.T) {
 	t.Parallel()
 	returnOverANarrowLink(t, 30e3, 7<<10)
+}
+
+// On four of these seeds the link loses a request to each pool mate for longer than a request is kept open.
+func TestOneLostCopyDoesNotRebuildEveryColumn(t *testing.T) {
+	t.Parallel()
+	returnOnSeeds(t, 30e3, 7<<10, 32, 64)
 }
 
 // Batches are this large when few blocks are made. A few pieces at once then make every answer late.
