@@ -4,6 +4,8 @@
 
 **Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. It rejected two quick fixes, of which no record was kept.
 
+**Third fix.** `TestCatchingUpOverALongAndFullLinkBesideLiars` and `TestAFarNodeRebuildsBesideASlowMate` now pass with their limits and seeds unchanged. `TestANodeWithNoConnectionsFillsALongAndFastLink` is still expected to fail, and no real process was run over a long link. [The journal](../fetcher-traces.md) has the figures. The rest of this page is from before that.
+
 It was fixed twice. The first fix worked only in the simulator and weakened F2. [The second](#the-second-fix) says where things stand. It stopped a far node's blocks beside a slow pool mate, which [has been repaired](#the-head-start-keeps-within-its-quarter).
 
 **How it showed.** A standby misses 20 s of a growing ledger and returns over a link with a round trip of 600 ms. Nobody lies. It counts as level within 5 s of the tip, as on the simulator's busy machine, and has no more time than F3 allows. The table gives the runs of 8 that missed that time, and the median time as a part of it. The fix of bug 72 made it worse than the scheduler of commit 1724c7b was.

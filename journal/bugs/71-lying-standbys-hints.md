@@ -1,8 +1,10 @@
 # 71. Lying standbys kept a restarted dealer behind
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent review of links and catch-up, at 1724c7b.
+
+**Last fix.** Liars that claimed one block more kept the node to one range at a time. The ranges now reach as far as over f dealers have said, and are at most twice as long as a reply has been. `TestShortRepliesDoNotKeepADealerBehind` passes with its limit and seeds unchanged. [The journal](../fetcher-traces.md) has the figures. The rest of this page is from before that.
 
 **How it showed.** In the simulator of catch-up, a review restarted a dealer five minutes behind, on a link without limit, beside 21 lying dealers and 536 standbys that claim a later epoch and then stall. It took 17 to 85 s to be level, where F3 allows 10 s.
 

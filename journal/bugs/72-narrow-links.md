@@ -1,8 +1,11 @@
 # 72. A node on a narrow link that drops packets fetches too much, and `make test-narrow` fails
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** It was already known at 1724c7b, and the record does not say who first saw it. An independent review of links and catch-up confirmed it there.
+
+**Last fix.** There were four more causes: empty answers cut the patience, the window opened again at once after a drop, one lost request had every waiting column rebuilt, and the same liars cut the window again and again.
+`TestLargeBatchesCrossANarrowLink` and `TestLateAnswersNeverStarveARebuildOnASlowLink` pass with their limits and seeds unchanged, and `TestOneLostCopyDoesNotRebuildEveryColumn` is new. [The journal](../fetcher-traces.md) has the figures. The rest of this page is from before that.
 
 **How it showed.** `make test-narrow` has real nodes return over links of 250 KB/s with a queue of 30 KB. Of 34 such nodes in a review's runs, 22 took in over twice their backlog and 9 missed F3's time. No trade is at risk, and the link is a twentieth of what a node needs at the peak.
 

@@ -1,0 +1,42 @@
+# What traces showed of the fetcher
+
+## The problem
+
+Bugs [71](bugs/71-lying-standbys-hints.md), [72](bugs/72-narrow-links.md) and [115](bugs/115-long-round-trips.md) had six expected failures, and many changes of constants had not cured them.
+The plan was to move the fetcher to [the scheduler of pieces](rosters-in-pieces.md) if `make test-narrow` preferred that. The fetcher passed that target as it stood, so no second form was built, and the two were not compared.
+Instead each request of a failing seed was printed, with the window and the patience. Most causes were plain from that, and were not the ones that had been guessed.
+
+## Each change's gain
+
+These are seeds that fail in the simulator. Within a bug, each row includes those above it.
+
+| Bug | What the trace showed | The change | Before | After |
+|---|---|---|---|---|
+| 71 | Liars claimed one block more, so one range was open, and only they were asked. | The goal is at least what over f dealers told the survey. | 4 of 64 | 2 |
+| | A range of 128 blocks came 16 at a time, and the others waited. | A range is at most twice the longest reply. | 2 | 0 |
+| 72, large batches | Empty answers overtook the pieces, and the patience fell from 1 s to 250 ms. Everything was then asked for four times. | They are not timed while other requests are open. | 11 of 32 | 0 |
+| The same, with drops | The window grew to 270 KB on the answers that got through. | After a drop it opens in quarter steps, as far as the rate justifies. | 6 of 32 | 0 of 64 |
+| 72, small batches with drops | One request timed out, and its pool mate was struck off all 256 searches. Each became a rebuild. | A mate that has lately served keeps its place. | 8 of 128 | 0 |
+| 72, a slow rebuild | The same liars' late answers of 512 bytes kept the window near its floor. | A peer's repeated lateness moves nothing, and a tiny answer is no sign of a drop. | 9 of 32 | 2 with either, 0 with both |
+| 115, a full link | One slow round trip took the window from 8 MB to under 1. | It is cut by half at most. | 7 of 8 | 5 |
+| | A lone mate could hold only half of the window. | It may hold seven eighths. | 5 | 2 |
+| | Trials of rebuilding began while columns only waited behind manifests. | They do not. | 2 | 0 of 16 |
+| 115, a slow mate | The mate's own delay passed for overflow, so trials ran in a window of 32 KiB. | Its delay is counted from its quickest answer. | 3 of 16; 2 of 32 with the three above | 0 of 64 |
+| 115, drippers | The watch took 2 MB a round trip of a ledger that made 3, and never turned to ranges. | Two full replies in a row start them. | 2 of 28; 1 with the above | 0 |
+
+The last was found because the earlier rows moved its failure onto the seed of `TestCatchingUpOverALongLink`.
+On 128 seeds each, the three cases of a narrow link failed on 42, 25 and 14 before, and on none after. The changes were chosen on the first 64 of those seeds, and on the same simulator that tests them.
+
+## What failed
+
+- Keeping each request's patience as it was at its start left 14 seeds of 32 failing, where 11 did.
+- Opening the window slowly after a drop, for all requests, starved the slow rebuild on 26 seeds of 32. It still did on 10 with tiny answers exempt, so ranges of blocks are exempt too.
+- Bounding the window by the rate on every narrow link, with or without a drop, failed 9 seeds of 64 with small batches, against 7.
+- Trials that are six round trips longer on a long link, which bug 115 had proposed, failed 4 seeds of 16 beside a slow mate, against 3.
+
+## What is left
+
+`TestANodeWithNoConnectionsFillsALongAndFastLink` allows 13 s for 85 MB. The first block comes at 4.2 s, the first column at about 10 s, and the window is 6 MB at the end.
+By arithmetic the mate's one connection needs 12 round trips, or 7 s, to carry its columns from a first flight of 14 KiB. So copying would have to start at once and never wait, or use several connections. Neither was built.
+
+The fetcher has more rules than before, and not fewer.
