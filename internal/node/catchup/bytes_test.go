@@ -370,7 +370,11 @@ func TestLateAnswersDoNotStarveARebuildOnASlowLink(t *testing.T) {
 // Where the rate is low enough for late answers to cut the window, liars that are often late must not starve a rebuild.
 func TestLateAnswersNeverStarveARebuildOnASlowLink(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(101); seed < 132; seed++ {
+	end := uint64(132)
+	if *linkSeeds == 0 { // test-seeds runs them all, without the race detector
+		end = 102
+	}
+	for seed := uint64(101); seed < end; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rebuildOnASlowLink(t, seed)
