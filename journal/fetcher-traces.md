@@ -40,3 +40,33 @@ On 128 seeds each, the three cases of a narrow link failed on 42, 25 and 14 befo
 By arithmetic the mate's one connection needs 12 round trips, or 7 s, to carry its columns from a first flight of 14 KiB. So copying would have to start at once and never wait, or use several connections. Neither was built.
 
 The fetcher has more rules than before, and not fewer.
+
+## On real processes
+
+`make test-narrow` ran once before these changes and once after, on 9 cores that others shared, with a load of 110 to 220 on a machine of 32.
+
+| Case | Before, 3.1 MB behind | After, 3.3 MB behind |
+|---|---|---|
+| 250 KB/s, a killed standby | 19 s, 4.7 MB | 19 s, 4.6 MB |
+| 250 KB/s, a killed dealer | 18 s, 4.3 MB | 21 s, 5.2 MB |
+| 250 KB/s, a paused standby | 15 s, 3.7 MB | **Its process was gone** |
+| 1 MB/s, a killed standby and dealer | 6 s, 4.2 and 4.5 MB | 6 and 5 s, 4.7 and 4.2 MB |
+| 1 MB/s, a paused standby | 5 s, 4.0 MB | **Its process was gone** |
+
+**So the second run failed.** Both paused processes had ended without a line in their logs or a byte on their links, which points to a signal from outside. The cause was not found, and the target was not run again.
+A cluster of 10 dealers, run to see their exit codes, had both survive the pause and return within the limits. No run shows a gain on real processes, whose batches here were too small for the causes above.
+
+## Size
+
+Lines are those of `wc -l`, without tests and `doc.go`. A named duration is a constant whose definition holds a unit of package `time`.
+
+| | 8315baf | Now |
+|---|---|---|
+| Lines of `client` | 5,737 | 6,648 |
+| Its named durations | 18 | 15 |
+| Lines of `fetch`, `follow` and `catchup`, and now `pull` and `rosters` | 3,162 | 4,465 |
+| Their named durations | 41 | 43 |
+| Lines of the TypeScript client | 4,172 | 5,346 |
+
+The aim was fewer of each, and only one count meets it. The clients have also gained anchors, notices and budgets.
+Members still fetch the registry, committees, blocks' bodies and dealers' answers whole. The first three could be [pieces of their flat digests](pieces-of-a-flat-digest.md), which would add code and delete little, since the answers need the stream's window anyway.

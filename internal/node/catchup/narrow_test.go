@@ -45,7 +45,7 @@ func TestANodeReturnsOverANarrowLinkThatDropsPackets(t *testing.T) {
 	returnOverANarrowLink(t, 30e3, 7<<10)
 }
 
-// On four of these seeds the link loses a request to each pool mate for longer than a request is kept open.
+// On some of these seeds the link loses a request for a copy until that times out.
 func TestOneLostCopyDoesNotRebuildEveryColumn(t *testing.T) {
 	t.Parallel()
 	returnOnSeeds(t, 30e3, 7<<10, 32, 64)
