@@ -57,7 +57,8 @@ func TestAClientRefusesACostlyCertificate(t *testing.T) {
 
 func TestAGatewayRefusesACostlyHelloAndServesBrowsersALongCertificate(t *testing.T) {
 	client := serveStatus(t, &StatusResponse{}, func(s *Server, key *sign.PrivateKey) {
-		OpenToBrowsers(s, new(pintest.CostlyCertificate(t, key)), nil)
+		certificate := pintest.CostlyCertificate(t, key)
+		OpenToBrowsers(s, func() *tls.Certificate { return &certificate }, nil)
 	})
 	conn, err := tls.Dial("tcp", client.address, pintest.CostlyHello("h2"))
 	if err == nil {

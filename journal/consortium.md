@@ -47,3 +47,14 @@ A committee holds its dealers' addresses, and never changes. The first idea was 
 So a dealer's move opens a renewal instead: the same dealers, the new address, and no new draw to be bought. Nobody needed new code to dial it. In simulation each of four dealers moved in turn (`TestEveryDealerMoves`).
 
 The operator signs nothing for a move. Its descriptor cannot change, because the key that enlisted the node is long destroyed, and links are pinned to keys, so a false address costs only that node's presence.
+
+## Exit codes
+
+Scripts could not tell an outage from a refusal, since both exit with 1. But the documents of 8315baf promise 1 for `status` without a quorum, and for every failure in general. Changing the default would break those scripts, so the new codes come with `--detailed-exit`, as Terraform's do.
+
+Two codes were needed, and not one. A `submit` without a reference that times out is `unavailable`, and running it again could save a second trade. So 75 means that a retry is safe, and that case gets 76.
+
+## The console with no quorum
+
+Looking at each state in a browser showed what no assertion had. The live gateway was "cut off", and a dealer that had restarted was "catching up" with nothing to fetch. Both only wait for a quorum, and now say so. The chart showed no failed trade, because a member that trades by name fails at the tip's proof, before it submits.
+With everything down, the time axis read 00:00:00 throughout, and "every share matched its commitment" was said of none.

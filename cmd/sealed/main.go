@@ -12,6 +12,7 @@ import (
 
 type commands struct {
 	Version cli.VersionFlag `help:"Print the release, its commit, and the versions of the protocol that it supports."`
+	cli.DetailedExit
 
 	Submit    submitCommand    `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
 	Read      readCommand      `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
@@ -29,6 +30,7 @@ type commands struct {
 	Anchor    anchorCommand    `cmd:"" group:"Anyone" help:"Write the list of the ledger's committees, against which receipts can be checked."`
 	Log       logCommand       `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
 	Audit     auditCommand     `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
+	Decrees   decreesCommand   `cmd:"" group:"Anyone" help:"List what genesis and every decree since have done, such as who ever held a grant."`
 	Handovers handoversCommand `cmd:"" group:"Anyone" help:"Check and print every committee from genesis on, each by the seal of the one before."`
 	Committee committeeCommand `cmd:"" group:"Anyone" help:"Fetch one committee with its proof from genesis."`
 	Evidence  evidenceCommand  `cmd:"" group:"Anyone" help:"Check and print the proof that a dealer signed twice."`

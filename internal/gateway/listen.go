@@ -15,7 +15,7 @@ import (
 // Browsers is an optional second listener: see api.OpenToBrowsers.
 type Browsers struct {
 	Listen      string
-	Certificate *tls.Certificate
+	Certificate func() *tls.Certificate // nil for plain HTTP
 	Origins     []string
 }
 

@@ -97,6 +97,8 @@ func (m *metrics) call(procedure string, err error) {
 	}
 	m.calls.WithLabelValues(path.Base(procedure), string(outcome)).Inc()
 	switch {
+	case procedure == api.GatewayServiceTipProcedure && outcome == code.Unconfirmed: // with no quorum, a trade by name gets no further
+		m.minute.shed.Add(1)
 	case procedure != api.GatewayServiceSubmitProcedure:
 	case err == nil:
 		m.minute.saved.Add(1)

@@ -17,13 +17,6 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// Exit codes.
-const (
-	success    = 0
-	failure    = 1
-	wrongUsage = 2
-)
-
 // Run runs the command of a kong grammar that the arguments name, and returns
 // the exit code. A command's Run method may take a context, which ends at the
 // first interrupt; a second one ends the process.
@@ -41,7 +34,8 @@ func Run(name, description string, grammar any) int {
 		}
 		return misused(name, help, err)
 	}
-	return exitCode(name, command.Run())
+	flag, ok := grammar.(interface{ wantsDetail() bool })
+	return exitCode(name, command.Run(), ok && flag.wantsDetail())
 }
 
 func untilInterrupted() (context.Context, context.CancelFunc) {
@@ -54,15 +48,6 @@ func untilInterrupted() (context.Context, context.CancelFunc) {
 func misused(name, command string, err error) int {
 	fmt.Fprintf(os.Stderr, "%s: %v\nRun `%s --help` for usage.\n", name, err, command)
 	return wrongUsage
-}
-
-// exitCode reports how a command ended.
-func exitCode(name string, err error) int {
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
-		return failure
-	}
-	return success
 }
 
 // parse refuses an argument that is not UTF-8. The parser would replace its stray bytes,

@@ -35,7 +35,7 @@ func (s Small) Run(run func(context.Context) error) int {
 	}
 	ctx, stop := untilInterrupted()
 	defer stop()
-	return exitCode(s.Name, run(ctx))
+	return exitCode(s.Name, run(ctx), false)
 }
 
 func (s Small) parse(flags *flag.FlagSet) error {

@@ -133,6 +133,7 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	defer c.Close()
 	p := open(t, c.URL)
 	p.shows("verdict", "State unknown: no quorum confirms the latest block (0 dealers at work, 5 needed)")
+	p.fits("all-down")
 
 	stops := make(map[string]func())
 	for _, process := range cluster.Processes {
@@ -153,6 +154,8 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	}
 	p.shows("total", "12 saved")
 	p.until(`parseInt(document.querySelector("#rate b").textContent) > 0 && parseInt(document.querySelector("#wait b").textContent) > 0`)
+
+	p.fits("healthy")
 
 	// With a whole pool dead, its seat's winner is absent and the handover waits for it.
 	dead := cluster.Where(func(p devnet.Process) bool { return p.Seat == 3 })
@@ -180,8 +183,31 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	p.lookUp("<b>")
 	p.shows("proof", "40 hexadecimal digits")
 
+	p.lookUp(receipt.ID.String())
+	p.shows("proof", fmt.Sprint(receipt.Time.Local().Year(), " at "))
+
+	// With two more pools dead there is no quorum. One dealer restarts meanwhile, and a member keeps trying.
+	for _, process := range cluster.Where(func(p devnet.Process) bool { return !p.IsGateway() && p.Seat < 2 }) {
+		stops[process.Name]()
+	}
+	for _, process := range cluster.Where(func(p devnet.Process) bool { return p.Seat == 6 }) {
+		stops[process.Name]()
+		run(t, cluster, process)
+	}
+	trying, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go author.WithTimeout(0).Resolve(trying, "m1")
+	p.shows("verdict", "State unknown")
+	p.shows("gateways", "g0 waiting for a quorum")
+	p.shows("legend", "1 waiting for a quorum")
+	p.shows("seat", "Out, by operator: utility-0 (1), utility-1 (1), utility-3 (1).")
+	p.shows("ailing", " utility-1dealer, seat 1no answer")
+	p.until(`parseInt(document.querySelector("#rate .bad b").textContent) > 0`)
+	p.fits("no-quorum")
+
 	c.server.Close()
 	p.shows("verdict", "The console has stopped")
+	p.fits("stopped")
 }
 
 func TestBrowserShowsMarkupAsText(t *testing.T) {

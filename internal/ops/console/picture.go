@@ -38,11 +38,13 @@ const (
 	lockedOut   condition = "locked-out"
 	full        condition = "full"         // it takes no trades, for want of room on its disk
 	damaged     condition = "damaged"      // its history has holes
+	joining     condition = "joining"      // a new node that is in no draw yet
+	noQuorum    condition = "no-quorum"    // it is sound, as far as can be seen, and waits for other dealers
 	staleRoster condition = "stale-roster" // a gateway that lacks the roster in force
 )
 
 // ails reports whether a node in this condition is listed apart. Waiting for keys is part of a handover.
-func (c condition) ails() bool { return c != ready && c != unheard && c != keyless }
+func (c condition) ails() bool { return c != ready && c != unheard && c != keyless && c != noQuorum }
 
 // A picture is what the page draws.
 type picture struct {
@@ -147,8 +149,19 @@ func (s *sight) picture(now time.Time) *picture {
 			Reshared: list(h.Reshared &^ h.Struck), Struck: list(h.Struck), Accepted: list(h.Accepted),
 		},
 	}
+	answering := 0
+	for _, dealer := range s.sitting.Seats {
+		if s.accounts[dealer.Key].StatusReply != nil {
+			answering++
+		}
+	}
+	outage := answering < n.Quorum() && !p.Recent
 	for _, placed := range s.nodes() {
 		line := s.node(placed)
+		// A node that has restarted cannot catch up without a quorum, although it may lack nothing.
+		if outage && line.Condition == lagging && line.Behind <= lagBlocks && line.Missing <= lagColumns {
+			line.Condition = noQuorum
+		}
 		p.Nodes++
 		if line.Condition.ails() {
 			p.Ailing = append(p.Ailing, line)
@@ -166,6 +179,8 @@ func (s *sight) picture(now time.Time) *picture {
 			line.Condition = unheard
 		case r == nil:
 			line.Condition = silent
+		case !r.Ready && outage:
+			line.Condition = noQuorum
 		case !r.Ready:
 			line.Condition = cutOff
 		case status.LacksRoster(r, s.roster):
@@ -197,6 +212,8 @@ func (s *sight) node(n placedNode) node {
 		line.Condition = lockedOut
 	case a.Full:
 		line.Condition = full
+	case a.Joining:
+		line.Condition = joining
 	case late:
 		line.Condition = lagging
 	case a.Stuck.Count > 0 || a.Damaged > 0:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -45,7 +46,8 @@ type Options struct {
 	Network func(peer.Network) peer.Network
 	Service func(api.GatewayServiceHandler) api.GatewayServiceHandler
 
-	alone bool // nothing else runs in this process
+	alone  bool             // nothing else runs in this process
+	reload <-chan os.Signal // SIGHUP, or nil
 }
 
 // RunNode runs the node of a config file until ctx ends, which is no error, or
@@ -74,6 +76,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	go p.watchListing(watching, listing)
+	go outliveHangups(watching, o.reload, p.log)
 	ready := func(ctx context.Context) error { return p.nodeReady(ctx, listing) }
 	return p.run(ctx, ready, func() error {
 		return node.Run(ctx, node.Config{
@@ -114,14 +117,19 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	}
 	paceCollector(gatewayHeadroom(usableMemory()))
 	relaxTimers()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
 	var browsers *gateway.Browsers
 	if b := c.Browsers; b != nil {
-		browsers = &gateway.Browsers{Listen: b.Listen, Certificate: b.TLS, Origins: b.Origins}
-		if b.TLS != nil {
-			watching, stop := context.WithCancel(ctx)
-			defer stop()
-			go watchCertificate(watching, b.TLS.Leaf.NotAfter, p.log)
-		}
+		browsers = &gateway.Browsers{Listen: b.Listen, Origins: b.Origins}
+	}
+	if b := c.Browsers; b != nil && b.TLS != nil {
+		shown := &certificate{read: b.ReadCertificate}
+		shown.Store(b.TLS)
+		browsers.Certificate = shown.Load
+		go shown.watch(watching, o.reload, p.log)
+	} else {
+		go outliveHangups(watching, o.reload, p.log)
 	}
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{

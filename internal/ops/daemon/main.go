@@ -14,7 +14,9 @@ import (
 // it returns. The log goes to standard error, whose reader can neither end the process nor keep it alive.
 func Main(ctx context.Context, run func(context.Context, string, Options) error, path string) error {
 	signal.Ignore(syscall.SIGPIPE)
-	err := run(ctx, path, Options{Log: os.Stderr, alone: true})
+	reload := make(chan os.Signal, 1)
+	signal.Notify(reload, syscall.SIGHUP)
+	err := run(ctx, path, Options{Log: os.Stderr, alone: true, reload: reload})
 	if err != nil {
 		// The caller prints the error, which may block. Nothing restarts a process that has not exited.
 		time.AfterFunc(logqueue.Patience, func() { os.Exit(1) })

@@ -24,6 +24,9 @@ func RunService(ctx context.Context, o Options, monitor string, ready func(conte
 		}
 		defer server.Close()
 	}
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go outliveHangups(watching, o.reload, log)
 	err := serve(log, metrics)
 	if ctx.Err() == nil {
 		log.Error("stopped", "error", err)

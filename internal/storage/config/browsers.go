@@ -18,7 +18,7 @@ import (
 type Browsers struct {
 	Listen      string   `toml:"listen" comment:"The host:port to listen on."`
 	Origins     []string `toml:"origins" comment:"The sites whose pages may call, such as https://trade.example.com, or * for all."`
-	Certificate string   `toml:"certificate,omitempty" comment:"A chain of certificates that browsers trust, in PEM. It is read at start. On loopback, leave it out for plain HTTP."`
+	Certificate string   `toml:"certificate,omitempty" comment:"A chain of certificates that browsers trust, in PEM. It is read at start, and at SIGHUP. On loopback, leave it out for plain HTTP."`
 	Key         string   `toml:"key,omitempty" comment:"The certificate's private key, in PEM."`
 
 	TLS *tls.Certificate `toml:"-"` // loaded from the two files, or nil
@@ -49,20 +49,26 @@ func (b *Browsers) load(base string) error {
 	if err := cmp.Or(Locate("certificate", &b.Certificate, base), Locate("key", &b.Key, base)); err != nil {
 		return err
 	}
+	var err error
+	b.TLS, err = b.ReadCertificate()
+	return err
+}
+
+// ReadCertificate reads the two files, and refuses a certificate that is not valid now.
+func (b *Browsers) ReadCertificate() (*tls.Certificate, error) {
 	chain, unreadChain := text.ReadFile(b.Certificate)
 	key, unreadKey := text.ReadFile(b.Key)
 	pair, err := tls.X509KeyPair(chain, key)
 	if err := cmp.Or(unreadChain, unreadKey, err); err != nil {
-		return fmt.Errorf("certificate, key: %w; name two PEM files that belong together", err)
+		return nil, fmt.Errorf("certificate, key: %w; name two PEM files that belong together", err)
 	}
 	switch now := time.Now(); {
 	case now.After(pair.Leaf.NotAfter):
-		return fmt.Errorf("certificate: expired on %s; renew it, or remove [browsers] to serve the other members meanwhile", pair.Leaf.NotAfter.Format(time.RFC3339))
+		return nil, fmt.Errorf("certificate: expired on %s; renew it, or remove [browsers] to serve the other members meanwhile", pair.Leaf.NotAfter.Format(time.RFC3339))
 	case now.Before(pair.Leaf.NotBefore):
-		return fmt.Errorf("certificate: is not valid until %s; check this machine's clock", pair.Leaf.NotBefore.Format(time.RFC3339))
+		return nil, fmt.Errorf("certificate: is not valid until %s; check this machine's clock", pair.Leaf.NotBefore.Format(time.RFC3339))
 	}
-	b.TLS = &pair
-	return nil
+	return &pair, nil
 }
 
 // checkOrigin refuses an origin that no browser would send, since they are compared as text.

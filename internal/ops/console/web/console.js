@@ -1,5 +1,5 @@
 // Draws the picture that the server gives (see picture.go), twice a second.
-import { $, clock, count, el, fill, millis, number } from "./dom.js";
+import { $, clock, count, day, el, fill, millis, number } from "./dom.js";
 import { plot } from "./plot.js";
 
 const conditions = {
@@ -8,6 +8,8 @@ const conditions = {
   "lagging": { tone: "warn", words: "catching up" },
   "keyless": { tone: "warn", words: "waiting for keys" },
   "damaged": { tone: "warn", words: "holes in its history" },
+  "joining": { tone: "plain", words: "joining" },
+  "no-quorum": { tone: "warn", words: "waiting for a quorum" },
   "stale-roster": { tone: "warn", words: "lacks the roster in force" },
   "full": { tone: "bad", words: "disk nearly full" },
   "locked-out": { tone: "bad", words: "locked out" },
@@ -61,7 +63,8 @@ function drawHeader() {
   document.title = `${p.name} · sealed`;
   fill($("name"), p.name);
   say("verdict", ...verdict());
-  fill($("where"), `${p.recent ? "" : "last proven: "}round ${p.round} · epoch ${p.epoch} · block ${number(p.height)} · ledger ${p.ledger.slice(0, 8)}`);
+  const proven = `${p.recent ? "" : "last proven: "}round ${p.round} · epoch ${p.epoch} · block ${number(p.height)}`;
+  fill($("where"), `${p.height ? proven : "no block is proven, so these are the nodes of genesis"} · ledger ${p.ledger.slice(0, 8)}`);
   fill($("total"), `${p.recent ? "" : "at least "}${number(p.trades)} saved in all`);
 }
 
@@ -74,6 +77,7 @@ function drawSeats() {
     tile.ariaLabel = `Seat ${i}: ${conditions[seat.condition].words}`;
     tile.tabIndex = 0;
     tile.onpointerenter = tile.onfocus = () => { pointed = i; drawSeat(); };
+    tile.onpointerleave = tile.onblur = () => { pointed = undefined; drawSeat(); };
   });
   const spare = working() - quorum;
   fill($("margin"), `${working()} of ${seats.length} at work · ${quorum} needed` + (spare < 0 ? "" : ` · ${spare} to spare`));
@@ -84,9 +88,16 @@ function drawSeats() {
   drawSeat();
 }
 
+// whomToCall names the operators of the dealers that are out, those with most first.
+function whomToCall() {
+  const out = picture.seats.filter(s => !s.working && conditions[s.condition].tone === "bad");
+  const operators = [...Map.groupBy(out, s => s.operator)].sort((a, b) => b[1].length - a[1].length);
+  return out.length ? `Out, by operator: ${operators.map(([name, seats]) => `${name} (${seats.length})`).join(", ")}.` : "";
+}
+
 function drawSeat() {
   const s = picture.seats[pointed];
-  if (!s) return fill($("seat"), "Point at a seat to see its dealer.");
+  if (!s) return fill($("seat"), whomToCall() || "Point at a seat to see its dealer.");
   const pace = s.accepted ? `acknowledges in ${millis(s.ack_ms)} · ${count(s.accepted, "share")} held` : "no shares yet";
   fill($("seat"), `Seat ${s.seat} · ${s.name}, run by ${s.operator} · ${conditions[s.condition].words} · ${pace}`);
 }
@@ -122,7 +133,7 @@ function drawHandover() {
   } else {
     fill($("phase"), h.due_ms ? `next draw at ${clock(h.due_ms)}` : "");
     if (h.lapse) say("reason", "bad", `The sitting committee stays, because ${h.lapse}.`);
-    else say("reason", "plain", h.phase === "unknown" ? "Too few dealers have answered." : "None is under way. Trading goes on during a handover.");
+    else say("reason", "plain", h.phase === "unknown" ? "Unknown, since too few dealers answer." : "None is under way. Trading goes on during a handover.");
   }
   fill($("changes"), ...changes.slice(0, 2).map(c => strip(
     `${clock(c.time_ms)} ${c.renewal ? "renewal" : `round ${c.round}`}`, { warn: c.keyless, new: c.new },
@@ -132,6 +143,7 @@ function drawHandover() {
 function drawRefusals() {
   const { seats } = picture;
   const sum = field => seats.reduce((total, s) => total + s[field], 0), refused = sum("refused");
+  const clean = sum("accepted") ? "Every share matched its commitment." : "No gateway tells of any share.";
   const most = seats.reduce((a, b) => b.refused > a.refused ? b : a);
   fill($("refused"), el("b", "", number(refused)), ` of ${number(refused + sum("accepted"))} checked`);
   fill($("refusals"), ...seats.map(s => {
@@ -139,7 +151,7 @@ function drawRefusals() {
     bar.style.height = `${Math.ceil(100 * s.refused / Math.max(most.refused, 1))}%`;
     return bar;
   }));
-  fill($("refusers"), refused ? `By seat. The most, ${number(most.refused)}, by ${most.name} in seat ${most.seat}.` : "Every share matched its commitment.");
+  fill($("refusers"), refused ? `By seat. The most, ${number(most.refused)}, by ${most.name} in seat ${most.seat}.` : clean);
 }
 
 function ailment(n) {
@@ -152,7 +164,7 @@ function drawNodes() {
   const { ailing, nodes, gateways } = picture;
   fill($("keeping"), `${ailing.length} of ${nodes}`);
   const rows = ailing.toSorted((a, b) => b.dealer - a.dealer).map(n => el("tr", conditions[n.condition].tone,
-    el("td", "", n.name), el("td", "", `${n.dealer ? "dealer" : "standby"}, seat ${n.seat}`), el("td", "", ailment(n))));
+    el("td", "", n.name, " ", el("span", "", n.operator)), el("td", "", `${n.dealer ? "dealer" : "standby"}, seat ${n.seat}`), el("td", "", ailment(n))));
   fill($("ailing"), ...(rows.length ? rows : [el("tr", "", el("td", "", "Every node keeps up."))]));
   fill($("gateways"), "Gateways", ...gateways.map(g => {
     const { tone, words } = conditions[g.condition];
@@ -179,7 +191,7 @@ async function lookUp() {
   if (r.error) return fill($("proof"), el("p", "note bad", r.error));
   const half = (label, seats) => strip(label, { good: seats }, tally(seats, picture.quorum));
   fill($("proof"),
-    el("p", "", el("b", "", "✓ Verified."), ` Saved at position ${number(r.position)}, in block ${number(r.height)} of epoch ${r.epoch}, at ${clock(r.time)}.`),
+    el("p", "", el("b", "", "✓ Verified."), ` Saved at position ${number(r.position)}, in block ${number(r.height)} of epoch ${r.epoch}, on ${day(r.time)} at ${clock(r.time)}.`),
     el("div", "strips", half("Signed its block", r.signers), half("Hold valid shares", r.holders)),
     el("p", "note", `A proof of ${number(r.bytes)} bytes, checked on this machine against genesis.`));
 }

@@ -19,4 +19,5 @@ export function fill(parent, ...children) {
 export const number = n => Math.round(n).toLocaleString("en");
 export const count = (n, thing) => `${number(n)} ${thing}${n === 1 ? "" : "s"}`;
 export const clock = ms => new Date(ms).toLocaleTimeString("en-GB");
+export const day = ms => new Date(ms).toLocaleDateString("en-GB", { dateStyle: "medium" });
 export const millis = ms => ms < 1000 ? `${Math.round(ms)} ms` : `${+(ms / 1000).toFixed(2)} s`;

@@ -73,7 +73,7 @@ export function plot(parent, lines, format, leastTop) {
     // Seconds that no gateway told of are gaps, up to the present.
     const told = new Map(picture.seconds.map(s => [s.unix, s]));
     const end = Math.floor(picture.now_ms / 1000) - 2, times = [];
-    for (let t = picture.seconds[0]?.unix ?? end; t <= end; t++) times.push(t);
+    for (let t = Math.min(picture.seconds[0]?.unix ?? end, end - shortest); t <= end; t++) times.push(t);
     changes = picture.changes;
     chart.setData([times, ...lines.map(line => times.map(t => told.has(t) ? line.value(told.get(t)) : null))]);
     showKeys(chart);
