@@ -1,21 +1,17 @@
 package main
 
 import (
-	"context"
-	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/lab/guide"
 	"tidewater.example/sealed/internal/ops/setup"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -35,45 +31,17 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// shellBlocks returns the commands that a document gives to run.
-func shellBlocks(document string) (script string) {
-	for _, block := range regexp.MustCompile("(?s)\n```sh\n(.*?)```").FindAllStringSubmatch(document, -1) {
-		script += block[1]
-	}
-	return script
-}
-
-// runScript runs a script in a new folder, with bin on its path. Only its ports are changed.
+// runScript runs a script in a new folder, with bin on its path.
 func runScript(t *testing.T, script, bin string) (dir string) {
-	ports, release, err := devnet.ReservePorts(30)
-	check(t, err)
-	defer release()
-	script = regexp.MustCompile(`[:=]74\d\d\b`).ReplaceAllStringFunc(script, func(port string) string {
-		offset, _ := strconv.Atoi(port[3:])
-		return fmt.Sprint(port[:1], ports[offset]) // they are consecutive
-	})
-
 	dir = t.TempDir()
-	out, err := os.Create(filepath.Join(bin, "transcript"))
-	check(t, err)
-	defer out.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p); wait' EXIT`+"\nset -euxo pipefail\n"+script)
-	shell.Dir, shell.Stdout, shell.Stderr = dir, out, out
-	shell.Env = append(os.Environ(), "GOMAXPROCS=2", "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
-	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
-	err = shell.Run()
-	t.Log(readFile(t, out.Name()))
-	check(t, err)
+	check(t, guide.Run(t, script, dir, bin, 5*time.Minute))
 	return dir
 }
 
 func TestRunbook(t *testing.T) {
 	t.Parallel()
 	founding, _, _ := strings.Cut(readFile(t, "../../docs/operators.md"), "\n## The authority's other acts")
-	runScript(t, shellBlocks(founding)+readFile(t, "testdata/runbook.sh"), t.TempDir())
+	runScript(t, guide.Commands(founding)+readFile(t, "testdata/runbook.sh"), t.TempDir())
 }
 
 // TestGuides runs the commands of the three guides as they are written, in one shell.
@@ -84,7 +52,7 @@ func TestGuides(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", bin, "../../examples/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	dir := runScript(t, shellBlocks(guides), bin)
+	dir := runScript(t, guide.Commands(guides), bin)
 
 	if got := readFile(t, dir, "bakery/trade.txt"); got != "42 kWh at 7.25\n" {
 		t.Errorf("the bakery rebuilt %q", got)

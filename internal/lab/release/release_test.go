@@ -84,6 +84,10 @@ func TestThePackagesSaveAndReadATrade(t *testing.T) {
 			test -f root$(grep -oP '^ExecStart=\K\S+' $unit)
 			grep "^u $(grep -oP '^User=\K.+' $unit) " root/usr/lib/sysusers.d/sealed.conf
 		done`, "")
+	t.Run("and follow the guides while the consortium changes", func(t *testing.T) {
+		t.Parallel()
+		followTheGuides(t, m)
+	})
 	m.trade()
 	m.run(`npm install --prefix . --ignore-scripts --no-audit --no-fund ./dist/*.tgz
 		node --input-type=module -e 'import { openProfile } from "@tidewater/sealed/node";
