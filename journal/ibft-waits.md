@@ -104,3 +104,25 @@ No rule for waiting makes a block quicker. Beside 21 dead, each still waits for 
 - **Three or six times the dealer's own work.** With waits for a core of 60 ms and no faults, they lost 63 and 7 turns, where four times lost 31. Six made mute seats cost up to a third more.
 
 Two ideas were not built. Timing the quorum of wishes would feed on itself, since one patient dealer lengthens what the others measure. Giving a dead seat no turn at all would save a sync and two hops in a third of the blocks, but dealers would have to agree on who is dead.
+
+### In whole nodes
+
+`sealed-lab run --dealers 31 --no-taps --safety-only` played 35 s at 100 trades a second. Ten dealers were killed at second 10, and from second 11 one more had the fault `slow`, with 200 ms.
+The builds differ only in the waits. They shared nine cores of a machine whose load was 170 to 290. Every trade was saved, and no check failed.
+
+| Run | The worst p99 in s, first design | Second | The longest gap in s, first design | Second |
+|---|---|---|---|---|
+| One after the other | **4.8** | 7.4 | 2.4 | **1.4** |
+| Side by side | 12.6 | **5.4** | **0.9** | 1.0 |
+| Side by side | 5.5 | **2.5** | 4.9 | **1.2** |
+| Side by side | 6.6 | **2.5** | 4.0 | **0.9** |
+| Side by side | 5.1 | **2.2** | 4.4 | **0.9** |
+
+The load more than trebled between the two runs of the first row, which is why the rest ran together. The grid's stalls at twice the peak were not reproduced, so that rule 2 ends them is a guess.
+
+### On the grid
+
+With the second design, `dead_third` saved every trade, and its longest gap between blocks fell from 10.5 s to 1.4 s. That is one run of each. Two costs remain in `siege`, and neither cure was built.
+
+- **After a handover, one full block took 23 rounds and 5.7 s.** Its check outlasted the least wait, and the last block stored had been small. Counting the check's time would let a proposer choose its own wait. Halving the block with each lost round would give liars no time.
+- **Seven dealers that were 1 s slow each used up a wait of 1 s,** where honest turns took half of that. Passing over a seat whose last turn timed out would let liars bench honest seats.
