@@ -18,10 +18,18 @@ on a machine with a load of about 115 on 32 cores. The first row already asks th
 | And columns in bundles, which standbys copy from their dealer | 1,116 | 19.7 MB | 0.67 s | 0.58 s | 3.3 s |
 | And the last supplier is asked first | 1,071 | 13.2 MB | 0.64 s | 0.40 s | 3.6 s |
 
-Confined to four shared cores, the first and last builds took 9.8 and 4.8 s. The times vary with other work: the first build took between 4.5 and 18.7 s. The case of 128 nodes was not run again.
+Confined to four shared cores, the first and last builds took 9.8 and 4.8 s. The times vary with other work: the first build took between 4.5 and 18.7 s.
 
 A supplier is a dealer that can give another seat's column from its spares. Each of the f + 1 that were asked at once sent the same column. Without spares that gain is gone.
 A rebuild then takes in f + 1 times what it keeps, which is the floor for this code. By arithmetic, repair by traces would save a tenth of it at 64 seats, and would need 53 sources, so it was not built.
+
+## With 128 nodes
+
+The promise check played `wipe-a-third-in-handover` once, with seed 270129, 64 dealers, 128 nodes and 50 trades a second. It had 9 cores that others shared, on a machine of 32 with a load of 290 to 420.
+**The 42 wiped nodes were ready after 68 s, where 180 are allowed.** A plain restart of a third took 21 and 23 s in the same run.
+
+That does not show that the 275 s are cured. The scene came second, so the ledger had only about 250 blocks, where the earlier run was set to play 20 scenes on 21 cores.
+The run was stopped in its fourth scene of six, when it had filled its 4 GB of disk, so the judge gave no verdict. No timed wait in its record had failed.
 
 ## What failed
 
