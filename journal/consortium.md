@@ -58,3 +58,12 @@ Two codes were needed, and not one. A `submit` without a reference that times ou
 
 Looking at each state in a browser showed what no assertion had. The live gateway was "cut off", and a dealer that had restarted was "catching up" with nothing to fetch. Both only wait for a quorum, and now say so. The chart showed no failed trade, because a member that trades by name fails at the tip's proof, before it submits.
 With everything down, the time axis read 00:00:00 throughout, and "every share matched its commitment" was said of none.
+
+## When genesis goes stale
+
+Members reach only gateways, which the roster lists, so moves never concern them. Gateways and commands start from the addresses in genesis. A gateway that ran through every move would have failed at its next restart, months later, unless somebody had given it seeds. So it notes the sitting dealers' addresses that genesis lacks, beside its roster.
+Commands keep no state, and a wiped node has lost its own, so `sealed status` says when seeds are needed: once genesis leads to no more pools than may be faulty.
+
+## What has been run
+
+From the built package, the guide's ledger of 4 seats took 16 traders in a closed loop while an operator joined, another retired, a dealer moved and the authority was replaced. In one run on nine shared cores it saved 1,126 trades across three handovers, with none failed, a median wait of 103 ms and a longest of 350 ms. Settlement rebuilt them all, and so did the counterparty from two dealers, one of them the newcomer.

@@ -101,7 +101,6 @@ func TestNewcomersTakeOverEveryPool(t *testing.T) {
 		// A gateway that restarts finds nobody at the addresses of genesis.
 		gateway := c.Gateways[0]
 		gateway.Crash()
-		gateway.Seeds = []string{newcomers[0].Address}
 		gateway.Start()
 		trade()
 		for _, p := range newcomers[2:] {

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -194,7 +195,8 @@ func TestBrowserFollowsACluster(t *testing.T) {
 		stops[process.Name]()
 		run(t, cluster, process)
 	}
-	trying, giveUp := context.WithCancel(t.Context())
+	lost := time.Now()
+	trying, giveUp := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer giveUp()
 	go author.WithTimeout(0).Resolve(trying, "m1")
 	p.shows("verdict", "State unknown")
@@ -202,7 +204,11 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	p.shows("legend", "1 waiting for a quorum")
 	p.shows("seat", "Out, by operator: utility-0 (1), utility-1 (1), utility-3 (1).")
 	p.shows("ailing", " utility-1dealer, seat 1no answer")
-	p.until(`parseInt(document.querySelector("#rate .bad b").textContent) > 0`)
+	for !slices.ContainsFunc(c.watch.picture().Seconds, func(s second) bool { return s.Unix > lost.Unix() && s.Shed > 0 }) {
+		if !follow.Sleep(trying, 100*time.Millisecond) {
+			t.Fatal("the member's failures show nowhere")
+		}
+	}
 	p.fits("no-quorum")
 
 	c.server.Close()

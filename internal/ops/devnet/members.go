@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -140,24 +144,39 @@ func (c *Cluster) makeAuthority() error {
 	return nil
 }
 
-// Endorse signs h with as many of the authority's keys as it takes.
+// Endorse signs h with as many of the founding authority's keys as it takes.
 func (c *Cluster) Endorse(h digest.Hash) ([]genesis.Endorsement, error) {
-	var endorsements []genesis.Endorsement
 	holders, err := c.Holders()
+	return endorse(holders, h), err
+}
+
+func endorse(holders []*sign.PrivateKey, h digest.Hash) (endorsements []genesis.Endorsement) {
 	for _, key := range holders {
 		endorsements = append(endorsements, genesis.Endorse(key, h))
 	}
-	return endorsements, err
+	return endorsements
 }
 
-// Holders returns as many of the authority's keys as a decree takes.
-func (c *Cluster) Holders() (keys []*sign.PrivateKey, err error) {
-	for i := range c.Genesis.Authority.Threshold {
-		key, err := config.LoadKey(c.authorityKey(i))
-		if err != nil {
-			return nil, err
-		}
-		keys = append(keys, key)
+// Holders returns as many of the founding authority's keys as a decree takes.
+func (c *Cluster) Holders() ([]*sign.PrivateKey, error) { return c.holdersOf(&c.Genesis.Authority) }
+
+// holdersOf returns a threshold of an authority's keys, from the files in the cluster's folder for them.
+func (c *Cluster) holdersOf(a *genesis.Authority) (keys []*sign.PrivateKey, err error) {
+	folder := c.path("authority")
+	files, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
 	}
-	return keys, nil
+	wanted := slices.Clone(a.Keys)
+	for _, file := range files {
+		key, err := config.LoadKey(filepath.Join(folder, file.Name()))
+		if err != nil || !slices.Contains(wanted, key.Public()) {
+			continue
+		}
+		keys, wanted = append(keys, key), slices.DeleteFunc(wanted, func(k sign.PublicKey) bool { return k == key.Public() })
+		if len(keys) == a.Threshold {
+			return keys, nil
+		}
+	}
+	return nil, code.BadConfig.Errorf("%s holds %d of the authority's keys, and a decree takes %d; put the holders' key files there", folder, len(keys), a.Threshold)
 }

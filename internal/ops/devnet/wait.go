@@ -209,9 +209,12 @@ func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) 
 	decree.Follows = proof.Record.Link
 	// Repeats within the hour are the same note, and take no more room on an agenda.
 	decree.ExpiresMs = uint64(time.Now().Truncate(time.Hour).Add(2 * time.Hour).UnixMilli())
-	if decree.Endorsements, err = c.Endorse(decree.Digest(c.Genesis.ID())); err != nil {
+	decree.Succession = proof.Record.Succession
+	holders, err := c.holdersOf(decree.Succession.Authority(c.Genesis.Authority))
+	if err != nil {
 		return err
 	}
+	decree.Endorsements = endorse(holders, decree.Digest(c.Genesis.ID()))
 	if !c.post(ctx, &ledger.Note{Decree: &decree}) {
 		return errors.New("no gateway takes the authority's decree")
 	}
@@ -229,7 +232,7 @@ func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *led
 		func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
 			ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // callers poll, and a paused node must not hold them
 			defer cancel()
-			return follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{})
+			return follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{Pools: true})
 		},
 		func(_ remote.Node, proof *ledger.RegistryProof, err error) (useful, enough bool) {
 			if err != nil || proof.Record.Decrees < decrees {
@@ -272,8 +275,8 @@ func (c *Cluster) poll(ctx context.Context, watched []Process, pending func() er
 			return err
 		}
 		err := pending()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, code.BadConfig) { // waiting mends no file
+			return err
 		}
 		if ctx.Err() == nil || waitingFor == nil { // an answer cut short says nothing
 			waitingFor = err
