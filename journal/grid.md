@@ -54,3 +54,8 @@ No check found a violation in any run, and no read failed. The machines had no t
 With 21 dealers dead, what binds: the spares' bytes in the tunnel, their writes, the pools that rebuild their columns, the machines that hold several dealers, or turns that fail?
 One machine cannot say. Its disk and its network are not the VMs', and 192 nodes took two minutes just to start on the cores that were free. Fewer seats would not do either, since the number of requests for spares, and of dealers on the busiest machine, both depend on the 64.
 This time every machine records its processes, its disk and its network each second, and every dealer gives a profile and the times of its stages.
+
+## The question of the fifth cluster, written before it
+
+The fourth showed that the machine with the most dealers binds, and that rounds of ordering time out beside it. With the slowest dealers spared all that others can do, and waits that follow them, what do `siege` and `dead_third` save, and what binds then?
+The answer depends on the tunnel's cost and on how the draw crowds dealers onto machines, which one machine does not have. A few more machines are started than are needed, and those that lose most to their hosts in a 6 s test are given back at once.
