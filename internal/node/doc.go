@@ -8,8 +8,8 @@
 //   - Up to ⌊(3f + 1)/4⌋, and under f: 16 of 64. The gateway sends: Each of their columns to a relay, and then to a
 //     second, up to t in all. Relays are the first signers that get deliveries. Each dealer fetches: Each of those
 //     columns from one relay.
-//   - Up to n − q: 21 of 64. The gateway sends: No spares. Each dealer fetches: The own columns of f signers,
-//     from among the first ⌊4f/3⌋ to have signed.
+//   - Up to n − q: 21 of 64. The gateway sends: No spares. Each dealer fetches: The own columns of the
+//     first f signers.
 //   - More, or the batch made no first trip. The gateway sends: f spares to every dealer. Each dealer fetches:
 //     Nothing.
 //

@@ -41,7 +41,8 @@ type sim struct {
 	closed            int
 	tickets           map[batch.ID][]int
 	unsealed, callUps int
-	spares            int // columns in the deliveries that followed a first trip
+	shares            [quorum.MaxSeats]int // that each seat was sent
+	spares            int                  // columns in the deliveries that followed a first trip
 	arrivals          map[int]time.Time
 	waits             []time.Duration // of the trades that were ordered
 	offerTimes        []time.Time
@@ -167,6 +168,7 @@ func (s *sim) ship(trades []Trade[int]) {
 func (s *sim) deliver(id batch.ID, seats quorum.Seats) {
 	for seat := range seats.Each() {
 		s.unsealed++
+		s.shares[seat] += len(s.tickets[id])
 		if delay, acks := s.answer(seat); delay >= 0 {
 			s.after(delay, func() {
 				s.p.Answer(id, seat, s.ack(id, seat, s.Signers[seat], s.tickets[id], acks))

@@ -148,3 +148,22 @@ func TestTheLastToSignAreHeldInReserve(t *testing.T) {
 		t.Errorf("%d of %d trades were saved, with %d call-ups", len(s.waits), s.trades, s.callUps)
 	}
 }
+
+// Every batch has a few trades that are bad for 21 seats or for 22, and six dealers are too slow for whole batches.
+func TestCheatersInEveryBatchDoNotLoadTheReserve(t *testing.T) {
+	const batches = 30
+	s := newSim(t, sharetest.New(t, 64), 1)
+	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(seat/58) * time.Millisecond, true }
+	s.refuses = func(seat, trade int) bool { return trade%50 == 0 && seat < 21+trade/50%2 }
+	s.load(signingRate, batches*batch.ShortestBeat)
+	s.run()
+	for trade, outcome := range s.outcomes {
+		if bad := trade%100 == 50; bad && outcome != code.BadShare || !bad && outcome != "" {
+			t.Errorf("trade %d ended as %q", trade, outcome)
+		}
+	}
+	t.Logf("the slowest trade took %v", slices.Max(s.waits))
+	if s.shares[63] > s.trades/25 || slices.Max(s.waits) > 600*time.Millisecond {
+		t.Errorf("the slowest dealer unsealed %d shares for %d trades", s.shares[63], s.trades)
+	}
+}

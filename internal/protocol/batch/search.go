@@ -99,14 +99,10 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 	if seat%2 == 1 { // half of the dealers begin with each of a column's relays
 		slices.Reverse(search.relays)
 	}
+	// The gateway lists the signers as they answered. The last have the least time to spare, and a batch may
+	// need their acks. One that serves many signs later next time, which spreads the load.
 	for _, signed := range d.Cover.Signed {
 		search.signers = append(search.signers, Request{signed.Seat, signed.Seat})
-	}
-	// The gateway lists the signers as they answered. The last have the least time to spare, and
-	// a batch may need their acks, so they are asked last. The others share the load.
-	if quick := search.signers[:min(len(search.signers), n.Faulty()+n.Faulty()/3)]; len(quick) > 0 {
-		first := seat % len(quick)
-		copy(quick, slices.Concat(quick[first:], quick[:first]))
 	}
 	slices.SortStableFunc(search.signers, func(a, b Request) int { return s.failed[a.From].Compare(s.failed[b.From]) })
 	return search

@@ -182,7 +182,7 @@ func TestTheLastSignersAreAskedForNoSpares(t *testing.T) {
 		}
 	}
 	for place, s := range signed {
-		if place >= 29 && served[s.Seat] > 0 || served[s.Seat] > 38 {
+		if place >= 22 && served[s.Seat] > 0 {
 			t.Errorf("signer %d of 43 served %d dealers", place+1, served[s.Seat])
 		}
 	}

@@ -21,7 +21,7 @@ const smallCertificates = 2
 const MaxCertificates = smallCertificates + 10 + 1
 
 // A Tally gathers the acks of one batch. Each trade ends up either in exactly one
-// result of Certify, or in Lost; until then it is in doubt.
+// result of Certify, in Lost, or withdrawn; until then it is in doubt.
 //
 // The caller reports each seat with Add or GiveUp, and then calls Certify. A Tally
 // has no clock, and is not safe for concurrent use.
@@ -37,7 +37,7 @@ type Tally struct {
 	verified quorum.Seats // signatures are checked only when a certificate needs them
 	forged   quorum.Seats
 
-	certified Bitmap
+	certified Bitmap // or withdrawn
 	small     int
 }
 
@@ -69,6 +69,9 @@ func (t *Tally) Add(seat int, a Ack) error {
 
 // GiveUp stops waiting for a seat.
 func (t *Tally) GiveUp(seat int) { t.waiting.Remove(seat) }
+
+// Withdraw gives up the i-th trade, which has no certificate. It is then neither in doubt nor lost.
+func (t *Tally) Withdraw(i int) { t.certified.Set(i) }
 
 // Waiting returns the seats that have neither answered nor been given up.
 func (t *Tally) Waiting() quorum.Seats { return t.waiting }
@@ -145,7 +148,7 @@ func (t *Tally) Lost() (lost Bitmap) {
 // Accepted reports whether a quorum has accepted the i-th trade, though its certificate may be held back.
 func (t *Tally) Accepted(i int) bool { return t.accept(t.acked, i) }
 
-// Done reports whether every trade is certified or lost.
+// Done reports whether every trade is certified, lost or withdrawn.
 func (t *Tally) Done() bool { return t.certified.Len()+t.Lost().Len() == len(t.refusers) }
 
 // accept reports whether a quorum of these seats do not refuse the i-th trade.
