@@ -28,7 +28,7 @@
 //
 // A batch with under 32 KiB of ciphertext is delivered at once, with covers of f spares. A larger one first goes to
 // every seat as a public part. Once q seats have signed, the gateway waits half as long again and 10 ms, but at
-// most 1 s, for the rest. It waits twice as long again while they could save each dealer more than ⌈f/3⌉ spares. It
+// most 1 s, for the rest. It waits twice as long again while they could save each dealer ⌈f/3⌉ spares or more. It
 // does not wait for a seat that has missed even that longer wait in its last eight trips. It then delivers, with
 // the signatures that it has checked. If q can no longer sign, it delivers at once. A seat's delivery waits for its
 // answer to the public part, and is whole only if that failed.
