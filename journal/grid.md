@@ -59,3 +59,8 @@ This time every machine records its processes, its disk and its network each sec
 
 The fourth showed that the machine with the most dealers binds, and that rounds of ordering time out beside it. With the slowest dealers spared all that others can do, and waits that follow them, what do `siege` and `dead_third` save, and what binds then?
 The answer depends on the tunnel's cost and on how the draw crowds dealers onto machines, which one machine does not have. A few more machines are started than are needed, and those that lose most to their hosts in a 6 s test are given back at once.
+
+## The question of the sixth cluster, written before it
+
+In the fifth, cheaters switched the reserve off, the crowded machines' dealers then signed late, and everybody fetched their spares. Do second batches end that loop, so that `siege` keeps up? What does `dead_third` do under another draw, and where does `two_handovers` lose its time?
+Only the grid has machines of unequal load at this rate.
