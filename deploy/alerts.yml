@@ -90,6 +90,34 @@ groups:
         expr: time() - sealed_scrub_last_pass_timestamp_seconds > 60 * 86400
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has not checked its whole history for 60 days.", runbook: Scrub}
+      - alert: SealedArchiveFailing
+        expr: increase(sealed_archive_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Archive {{ $labels.archive }} of {{ $labels.instance }} is down, slow or full.", runbook: Archive}
+      - alert: SealedArchiveFalseCopy
+        expr: increase(sealed_archive_false_copies_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Archive {{ $labels.archive }} of {{ $labels.instance }} has a damaged or forged file.", runbook: Archive}
+      - alert: SealedArchiveBacklog
+        # At the peak some volumes are always on their way, so this asks whether any has arrived or left.
+        expr: >-
+          min_over_time(sealed_archive_backlog_volumes[1h]) > 64
+          or min_over_time(sealed_archive_backlog_volumes[1h]) > 0 and changes(sealed_archive_dropped_volumes[1h]) == 0
+          or min_over_time(sealed_archive_overdue_volumes[1h]) > 0 and changes(sealed_archive_dropped_volumes[1h]) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot move old history off its disk.", runbook: Archive}
+      - alert: SealedArchiveLostVolumes
+        expr: sealed_archive_lost_volumes > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "An archive of {{ $labels.instance }} lacks volumes that the node has dropped.", runbook: Archive}
+      - alert: SealedVolumeAtRisk
+        # Fewer than this might not rebuild a trade, beside as many faulty seats as the ledger allows.
+        expr: sealed_archive_fewest_seats < 2 * sealed_archive_seats_needed - 1 and on (instance) sealed_node_dealer == 1
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value }} seats could show their part of an old volume.", runbook: Archive}
       - alert: SealedBatchStuck
         expr: sealed_node_stuck_batches > 0
         for: 15m

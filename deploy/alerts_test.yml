@@ -366,3 +366,59 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="SealedSeatSlow", alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{instance="lasting"}', value: 1}]
+
+  # One failed request is no outage.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_archive_failures_total{instance="down", archive="1"}', values: 0+2x30}
+      - {series: 'sealed_archive_failures_total{instance="once", archive="1"}', values: 0x9 1x20}
+      - {series: 'sealed_archive_false_copies_total{instance="forged", archive="2"}', values: 0x9 1x20}
+      - {series: 'sealed_archive_false_copies_total{instance="sound", archive="1"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedArchiveFailing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="down"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedArchiveFalseCopy", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="forged"}', value: 1}]
+
+  # A busy node always has volumes on their way, and a quiet one seldom drops any.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_archive_backlog_volumes{instance="busy"}', values: 3x130}
+      - {series: 'sealed_archive_overdue_volumes{instance="busy"}', values: 2x130}
+      - {series: 'sealed_archive_dropped_volumes{instance="busy"}', values: 0+1x130}
+      - {series: 'sealed_archive_backlog_volumes{instance="quiet"}', values: 0x120 1x10}
+      - {series: 'sealed_archive_dropped_volumes{instance="quiet"}', values: 7x130}
+      - {series: 'sealed_archive_backlog_volumes{instance="full"}', values: 1x130}
+      - {series: 'sealed_archive_dropped_volumes{instance="full"}', values: 7x130}
+      - {series: 'sealed_archive_overdue_volumes{instance="lying"}', values: 1x130}
+      - {series: 'sealed_archive_dropped_volumes{instance="lying"}', values: 7x130}
+      - {series: 'sealed_archive_backlog_volumes{instance="slow"}', values: 70+1x130}
+      - {series: 'sealed_archive_dropped_volumes{instance="slow"}', values: 0+1x130}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedArchiveBacklog", alertstate="firing"})
+        eval_time: 130m
+        exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="lying"}', value: 1}, {labels: '{instance="slow"}', value: 1}]
+
+  # A file that is made again at once wakes nobody, and nor does a standby's old sample.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_archive_lost_volumes{instance="emptied"}', values: 0 90x9}
+      - {series: 'sealed_archive_lost_volumes{instance="mended"}', values: 0x7 1 1 1}
+      - {series: 'sealed_archive_fewest_seats{instance="emptied"}', values: 42x10}
+      - {series: 'sealed_archive_fewest_seats{instance="mended"}', values: 43x10}
+      - {series: 'sealed_archive_fewest_seats{instance="standby"}', values: 42x10}
+      - {series: 'sealed_archive_seats_needed{instance="emptied"}', values: 22x10}
+      - {series: 'sealed_archive_seats_needed{instance="mended"}', values: 22x10}
+      - {series: 'sealed_archive_seats_needed{instance="standby"}', values: 22x10}
+      - {series: 'sealed_node_dealer{instance="emptied"}', values: 1x10}
+      - {series: 'sealed_node_dealer{instance="mended"}', values: 1x10}
+      - {series: 'sealed_node_dealer{instance="standby"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedArchiveLostVolumes", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="emptied"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedVolumeAtRisk", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="emptied"}', value: 1}]

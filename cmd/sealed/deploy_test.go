@@ -33,7 +33,7 @@ func TestExampleConfigsLoad(t *testing.T) {
 // node and gateway serve, and that against the list of metrics.
 func TestAlertsUseRealMetrics(t *testing.T) {
 	t.Parallel()
-	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1, Archiving: devnet.Archiving{Archive: t.TempDir()}})
 	check(t, err)
 	defer cluster.Close()
 	cluster.Command = []string{"sealed"}
@@ -73,7 +73,7 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 		}
 	}
 	guide := readFile(t, "../../docs/monitoring.md")
-	for _, metric := range regexp.MustCompile(`# HELP sealed_(?:node|gateway|peer)_(\w+)`).FindAllStringSubmatch(served, -1) {
+	for _, metric := range regexp.MustCompile(`# HELP sealed_(?:node|gateway|peer|archive)_(\w+)`).FindAllStringSubmatch(served, -1) {
 		if !regexp.MustCompile("`" + metric[1] + "[`{]").MatchString(guide) {
 			t.Fatalf("docs/monitoring.md leaves out %s", metric[0])
 		}

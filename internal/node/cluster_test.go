@@ -22,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -40,6 +41,7 @@ type cluster struct {
 
 	// Tests may set these before they start a node.
 	fs      func(devnet.Process) disk.FS
+	archive func(devnet.Process) archiver.Options
 	keyFS   disk.FS // nil for the real one
 	network func(devnet.Process, peer.Network) peer.Network
 
@@ -63,6 +65,7 @@ func newClusterOf(t *testing.T, o devnet.Options) *cluster {
 	c := &cluster{
 		Cluster: layout, t: t, ctx: ctx, stops: make(map[string]func() error),
 		fs:      func(devnet.Process) disk.FS { return disk.OS },
+		archive: func(devnet.Process) archiver.Options { return archiver.Options{} },
 		network: func(_ devnet.Process, n peer.Network) peer.Network { return n },
 	}
 	t.Cleanup(func() {
@@ -133,7 +136,7 @@ func (c *cluster) keys(p devnet.Process) []*sign.PrivateKey {
 // nodeConfig returns the settings of a node, but for its network and its log.
 func (c *cluster) nodeConfig(p devnet.Process) node.Config {
 	return node.Config{
-		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p), FS: c.fs(p),
+		Genesis: c.Genesis, ID: p.Key, Dir: c.DataDir(p), FS: c.fs(p), Archive: c.archive(p),
 		KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), KeyFS: cmp.Or(c.keyFS, disk.OS),
 	}
 }

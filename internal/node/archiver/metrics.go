@@ -51,8 +51,8 @@ func (a *Archiver) backlog() int64 {
 	return a.unstored.Load() + int64(max(a.Host.State().Tip.End(), packed)-packed)/int64(a.VolumeTrades)
 }
 
-// samplePause is the time between a dealer's samples, in waits. By default 64 dealers take about one a minute between them.
-const samplePause = 12
+// samplePause is the time between a dealer's samples, in waits. By default 64 dealers take about two a minute between them.
+const samplePause = 6
 
 // countSeats keeps fewestSeats up to date. No node sees another operator's archive, so it asks the dealers for the
 // columns of a batch: in a volume that it picks by chance, and again in the one that was worst so far.

@@ -143,6 +143,8 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 	fmt.Fprintf(w, "founders\tdrawn by the random values of %s\n", strings.Join(contributors, ", "))
 	fmt.Fprintf(w, "committee\t%d dealers, of which %d may be faulty, drawn anew every %v\n", n, n.Faulty(), time.Duration(g.RoundSeconds)*time.Second)
 	fmt.Fprintf(w, "pools\t%d nodes, %s\n", len(nodes), layout)
+	fmt.Fprintf(w, "archives\told trades may be gone once %d operators lose theirs, or %d beside %d faulty seats\n",
+		archivesToLose(g.Pools, 0), archivesToLose(g.Pools, n.Faulty()), n.Faulty())
 	fmt.Fprintf(w, "authority\tany %d of these keys\n", g.Authority.Threshold)
 	for _, key := range g.Authority.Keys {
 		fmt.Fprintf(w, "\t%s\n", genesis.HolderKey.Format(key))
@@ -167,4 +169,30 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 			cmp.Or(strings.Join(founders[name], " "), "-"), cmp.Or(vouched[name], "not checked"))
 	}
 	return w.Flush()
+}
+
+// archivesToLose returns a number of operators below which no loss of archives leaves too few seats to rebuild
+// an old trade, beside some faulty seats. A seat's columns are gone once all of its pool's operators have lost theirs.
+// So each of those answers for an equal part of the seat, and the worst case takes the operators with the most.
+func archivesToLose(pools [][]committee.Node, faulty int) (operators int) {
+	parts := make(map[string]float64)
+	for _, pool := range pools {
+		sharing := make(map[string]bool)
+		for _, node := range pool {
+			sharing[node.Operator] = true
+		}
+		for operator := range sharing {
+			parts[operator] += 1 / float64(len(sharing))
+		}
+	}
+	const rounding = 1e-6
+	left := float64(len(pools) - faulty)
+	for _, seats := range slices.Backward(slices.Sorted(maps.Values(parts))) {
+		if left < float64(quorum.Size(len(pools)).Faulty())+rounding {
+			break
+		}
+		left -= seats
+		operators++
+	}
+	return operators
 }
