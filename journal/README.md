@@ -44,6 +44,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
+| [archive](archive.md) | Moving old history to archives that are never believed, and when a node may drop it. |
 | [scrub](scrub.md) | Finding rot in cold data, what a new committee must wait for, and writing off a lost batch. |
 | **Speed** | |
 | [baseline](baseline.md) | The first version that worked, and its figures. |

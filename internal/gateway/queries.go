@@ -20,6 +20,9 @@ const (
 	fetchingPage // of old blocks
 	sendingBulk
 	queryKinds
+
+	// queues counts a second one of each kind, for old history: see age.
+	queues = 2 * queryKinds
 )
 
 // queueBounds sizes each kind's window. A place is one call, except that a read of many trades takes one for each
@@ -45,7 +48,7 @@ const (
 // adjustQueues ends a tick, and lets each queue serve about so many calls at once at most.
 func (l *limiters) adjustQueues(calls int, now time.Time) {
 	for kind, q := range l.queues {
-		if queryKind(kind) == readingMany {
+		if queryKind(kind)%queryKinds == readingMany {
 			q.Adjust(calls*usualManyPlaces, now)
 		} else {
 			q.Adjust(calls, now)

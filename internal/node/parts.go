@@ -85,7 +85,8 @@ type server struct {
 	lookingBack  *slots // for dealers and gateways that read history
 	trailing     *slots // for others that do
 	following    *slots // for others that ask for the tip
-	recalling    *slots // for anyone who reads what the store has dropped
+	recalling    *slots // for dealers and gateways that read what the store has dropped
+	replaying    *slots // for others that do
 
 	supplied [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
 }
@@ -175,6 +176,7 @@ func newNode(self sign.PublicKey) *node {
 		lookingBack: newSlots(lookBackSlots),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		recalling:   newRationedSlots(coldSlots, coldTurns),
+		replaying:   newRationedSlots(outsiderSlots, outsiderSlots/2),
 		following:   newRationedSlots(outsiderSlots, outsiderTurns),
 	}
 	n.follower = &follower{replica: r, sources: n.sources, rotation: n.rotation}

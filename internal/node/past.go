@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -19,6 +18,7 @@ import (
 // own kind, and meanwhile holds no other slot, no lock and no term. It fails only as unavailable.
 
 const (
+	// coldSlots are for dealers and gateways. Other nodes and strangers have outsiderSlots of their own.
 	coldSlots = 64
 	coldTurns = coldSlots / 2 // of one peer
 	// coldWait is how long a read waits for a slot, and coldTimeout how long it may then take.
@@ -37,10 +37,14 @@ type past struct {
 }
 
 // lookFarBack waits for a turn to read dropped history.
-func (sv *server) lookFarBack(ctx context.Context, from sign.PublicKey) (_ past, release func(), err error) {
+func (sv *server) lookFarBack(ctx context.Context, from peer.Caller) (_ past, release func(), err error) {
 	waiting, cancel := context.WithTimeout(ctx, coldWait)
 	defer cancel()
-	leave, err := sv.recalling.take(waiting, from)
+	slots := sv.recalling
+	if from.Standing != peer.Insider {
+		slots = sv.replaying
+	}
+	leave, err := slots.take(waiting, from.Key)
 	if err != nil {
 		return past{}, nil, errArchiveFails
 	}
@@ -52,7 +56,7 @@ func (sv *server) lookFarBack(ctx context.Context, from sign.PublicKey) (_ past,
 // lookBackAt is lookFarBack for what is archived, and otherwise lookBack.
 func (sv *server) lookBackAt(ctx context.Context, from peer.Caller, archived bool) (_ past, release func(), err error) {
 	if archived {
-		return sv.lookFarBack(ctx, from.Key)
+		return sv.lookFarBack(ctx, from)
 	}
 	release, err = sv.lookBack(ctx, from)
 	return past{replica: sv.replica}, release, err
@@ -67,7 +71,7 @@ func (rp *replica) anyArchived(ids ...batch.ID) bool {
 }
 
 // heightOf returns that of the block which gave out a position.
-func (sv *server) heightOf(ctx context.Context, from sign.PublicKey, position uint64) (uint64, error) {
+func (sv *server) heightOf(ctx context.Context, from peer.Caller, position uint64) (uint64, error) {
 	height, err := sv.store.HeightOf(position)
 	if !errors.Is(err, store.ErrArchived) {
 		return height, err
@@ -142,7 +146,7 @@ type oldEntry struct {
 
 // recall reads from the archive what a query needs, or returns nil if its block is on the disk.
 // The allotment and the manifest, by which a reader is admitted, come from pages that the catalogue vouches for.
-func (sv *server) recall(ctx context.Context, from sign.PublicKey, q *read.Query) (*oldEntry, error) {
+func (sv *server) recall(ctx context.Context, from peer.Caller, q *read.Query) (*oldEntry, error) {
 	if !sv.store.Base().Archived(q.Height) {
 		return nil, nil
 	}

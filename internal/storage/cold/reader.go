@@ -276,7 +276,11 @@ func (r *Reader) Columns(ctx context.Context, height uint64, id batch.ID, seat i
 	}
 	key := volume.BatchKey(height, id)
 	err = r.withPage(ctx, r.volumeAt(height), volume.Kind(seat), key, func(p volume.Page) (err error) {
-		columns, err = volume.CheckColumns(r.ledger, m, seat, p.Get(key))
+		value := p.Get(key)
+		if value == nil { // which is right if the batch is written off
+			return fmt.Errorf("it has no column of batch %v", id)
+		}
+		columns, err = volume.CheckColumns(r.ledger, m, seat, value)
 		return err
 	})
 	return columns, err

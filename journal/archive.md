@@ -1,0 +1,67 @@
+# A bounded disk: volumes and archives
+
+## The problem
+
+Each of 600 nodes kept every trade: about 250 bytes of each at the peak, and 2,600 when the ledger is quiet and a block has four.
+That is 73 times the data, 432 GB a node for a day at the peak, and all disks fill on the same day.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Move the log's segments as they are | Nodes' logs differ in layout, so nothing is shared. A segment's checksums are no signatures: in a probe, a reader's tag was changed, the CRC recomputed, and the store served it. Whoever hosted 22 seats' segments could have opened any trade. |
+| Put a hash of the history into headers | It changes blocks and the engine. Volumes that every node computes alike need neither. |
+| Volumes, checked against a local catalogue | Chosen. |
+
+## Decisions, and what each cost
+
+**Every node reads a volume back in full.** The plan had siblings compare the bucket's SHA-256 instead. That believes the bucket just where a mistake destroys
+data. Reading back costs each node 250 bytes a trade on the operator's own network, and it needs no feature of the store but versions.
+
+**The reading back comes just before the drop,** and not five minutes after the put. A volume may wait a round for its drop, and the bucket may be emptied meanwhile.
+
+**A file is never written to the node's disk.** The common file is computed once into a hash as blocks come. The one sibling that puts it computes it again into the
+request. A spool file would have been simpler, but a node whose disk is nearly full is the one that most needs to drop.
+
+**Packing follows the tip,** so its cost is even, and the blocks are still in the page cache. It takes 1.0 µs a trade at the peak and 4.4 µs when quiet (`make measure-archive`, with a load average
+over 200 on 32 cores). The one burst is the sort of the IDs, which each node delays by up to 30 s, by its key. Reading back is delayed likewise by up to five minutes after a handover.
+
+**A batch is packed only where it is first listed.** The plan had every listed manifest. A lying proposer can replay 64 full certificates in a block, which would have put 13 MB into every archive each time.
+
+**All closing blocks stay in the index,** and not only the three that prove the sitting committee. A vote on an anchor reads every closing header since the last anchor, and
+a new member walks them, so both would have waited for an archive. They cost 25 KB an epoch.
+
+**The base holds a snapshot.** Otherwise damage to the last two snapshots would send a start back to genesis, through blocks that are gone. The snapshot is not in the common
+file, because its encoding may differ between builds, and the common file must not.
+
+**Turns.** The sibling of rank r puts a missing file after log₂(r + 1) half-waits. With equal steps, a node whose 59 siblings are down, or name no archive, would wait an hour for a file.
+In simulation eight siblings made exactly one put for each file.
+
+**Copies are tried largest first,** and then oldest first. By age alone, a bad sibling could put thousands of one-byte versions ahead of the true one.
+
+**The gateway has second queues for old history.** This was not in the plan. Dealers gave cold reads their own slots, but the gateway's window for reads closes when its oldest query is
+slow. With 100 reads waiting for hung archives, a recent read was turned away in both of two runs (`TestReadsThatWaitForArchivesHoldUpNoRecentOne` without the change).
+
+**A refill uses the requests that exist:** blocks, manifests and columns, packed again and checked against the catalogue. Copying pages from another node would take fewer requests, but it
+needs a new method, and both nodes to have the same `volume_trades`.
+
+**`fewest_seats` is a sample.** No node sees another operator's archive, and a count that dealers report could be a lie. A dealer asks all seats for one old column, and checks what comes.
+
+## Figures
+
+Generated history: real blocks for 64 seats and 2 KB trades, repeated with new IDs, in volumes of 3,996 trades, with an epoch every ten volumes. One run, since sizes do not vary.
+
+| | Peak: 6 batches of 333 a block | Quiet: 1 batch of 4 |
+|---|---|---|
+| Volumes | 100 to 1,000 | 20 to 100 |
+| A node's growth, compacted | 24.5 bytes a trade | 37.7 |
+| The same, as Pebble left it | 26.0 | 37.7 |
+| Ten operators' archives | 9,097 bytes, or 4.44 times the data | 32,675, or 16 times |
+
+The archives' sum is the files' sizes times ten for the common file and the seals, and times 73 for a seat's, since nine pools span two operators.
+
+## What is left
+
+- Nothing of the sitting or the previous epoch is dropped, so a round of a year bounds nothing.
+- The IDs of all trades stay in the index. Dropping them needs dealers to refuse old births, which changes what members see.
+- The catalogue is in memory, at 150 bytes a volume: 90 MB for a year at the peak.
