@@ -36,8 +36,8 @@ func (p process) effect() (e effect) {
 	return e
 }
 
-// startCorrupt starts a process as sealed-lab. As with `sealed dev start`, it inherits a lock on the file that has its ID.
-func (p process) startCorrupt() {
+// startAs starts a process as one of the programs. As with `sealed dev start`, it inherits a lock on the file that has its ID.
+func (p process) startAs(program string) {
 	pid := must(os.OpenFile(p.file("pid"), os.O_RDWR|os.O_TRUNC, 0))
 	defer pid.Close()
 	check(syscall.Flock(int(pid.Fd()), syscall.LOCK_EX))
@@ -48,10 +48,13 @@ func (p process) startCorrupt() {
 	if p.Seat < 0 {
 		role = "gateway"
 	}
-	cmd := exec.Command(filepath.Join(*work, "sealed-lab"), role, "--config", p.file("config.toml"))
+	cmd := exec.Command(filepath.Join(*work, program), role, "--config", p.file("config.toml"))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = output, output, []*os.File{pid}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Credential: p.credential()}
+	if p.added { // nothing else would stop it
+		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
 	check(cmd.Start())
 	go cmd.Wait()
 	must(fmt.Fprintln(pid, cmd.Process.Pid))

@@ -27,6 +27,8 @@ func (p *play) marketScenes() []scene {
 		{"anchor-beside-a-dead-third", p.anchorBesideADeadThird},
 		{"kill-the-agent", p.killTheAgent},
 		{"overload", p.overload},
+		{"replace-authority", p.replaceAuthority},
+		{"changing-nodes", p.changingNodes},
 	}
 }
 
