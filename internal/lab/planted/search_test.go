@@ -53,7 +53,7 @@ var stormQuarry = []struct {
 	{bug{"wipes in a row lose a trade", []edit{ // bug 5
 		{"internal/node/debt.go", "held < bf.before.Height", "held < bf.before.Height && false"},
 	}, []string{"handover", "settlement", "read"}},
-		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","no repairs"]}`},
+		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","wipes in a row","no repairs"]}`},
 
 	{bug{"an old folder signs twice", []edit{ // bug 6
 		{"internal/storage/signing/signing.go", "own.Join(mirrored)", "own.Record"},

@@ -79,7 +79,7 @@ func (t *stormTrial) look() {
 }
 
 func (t *stormTrial) lookAt(h *host) {
-	s := h.Status()
+	asked, s := time.Now(), h.Status()
 	t.mu.Lock()
 	checked := min(h.checked, s.Height) // it may have lost blocks, and must get the same ones again
 	t.mu.Unlock()
@@ -95,6 +95,9 @@ func (t *stormTrial) lookAt(h *host) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h.checked = checked
+	if t.plan.has("wipes in a row") && s.Voting && s.Epoch == uint64(len(t.epochs)-1) && asked.After(h.harmed) && !h.everLied.Load() && h.role() == honest {
+		delete(t.sitting().faulty, h)
+	}
 	if s.Height > 0 && s.Height == checked && s.Height >= t.tip.Height {
 		if s.Handover != t.tip.Handover || s.TipEpoch != t.tip.TipEpoch {
 			t.say("epoch %d, block %d of epoch %d; %s", s.Epoch, s.Height, s.TipEpoch, s.Handover)

@@ -24,6 +24,11 @@ var troubles = []struct {
 	{"rot", 25},             // bits flip under a running node
 	{"full disks", 20},      // at once, or as the files grow
 
+	// A dealer whose folder was wiped or rolled back stops counting once it votes again, so another may be next. It is
+	// never drawn, since a vote does not show that damage or a lost key is mended. Name it in a plan that has neither.
+	// See journal/check-of-version-2.md.
+	{"wipes in a row", 0},
+
 	// The network.
 	{"partitions", 40},
 	{"long partition", 6}, // of 3 to 20 minutes

@@ -40,6 +40,7 @@ type host struct {
 	slowness           atomic.Int64 // the longest that a sync takes, in milliseconds
 	skew               int64        // of its wall clock, in nanoseconds
 	replaced           bool
+	harmed             time.Time // when harm to its files was last allowed; the rig's lock guards it
 }
 
 func (h *host) role() role { return role(h.acting.Load()) }
@@ -420,6 +421,7 @@ func (t *stormTrial) mayHarm(h *host) bool {
 	allowed := t.storming() && founded && t.tip.TipEpoch > 0 && t.keyless.Load() != h && t.charge(h)
 	if allowed {
 		h.lostDisk.Store(true)
+		h.harmed = time.Now()
 	}
 	return allowed
 }
