@@ -22,6 +22,7 @@ var (
 	controllers  = flag.Int("controllers", 100, "members, each with a client of its own; one in twenty cheats")
 	rate         = flag.Float64("rate", 200, "trades a second")
 	only         = flag.String("scenes", "", "play only the scenes whose names match this `regexp`")
+	archived     = flag.Bool("archive", false, "give each operator an archive, to which its nodes move nearly all history, and play the archives' scenes too")
 	judgeFile    = flag.String("judge", "", "play nothing, and judge this earlier `record`")
 )
 
