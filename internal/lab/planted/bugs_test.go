@@ -105,7 +105,7 @@ var bugs = []bug{
 	}, []string{"P7: a read gave the wrong trade", "P7: settlement gave the wrong trade"}},
 
 	{"anyone may read", []edit{
-		{"internal/protocol/read/respond.go", "h.Manifest.At(index).Admits(q.Reader)", "true"},
+		{"internal/protocol/read/respond.go", "h.commitment(index).Admits(q.Reader)", "true"},
 	}, []string{"P8: a stranger read a trade"}},
 
 	{"a trade's polynomial is a degree short", []edit{

@@ -55,7 +55,7 @@ var flaws = []flaw{
 		{noteGo, " && n.Next.Sound()", ""},
 	}, "protocol/ratchet.TestTheNextKeyMustSignAndBeSound"},
 	{"K1 a decree names a node by its current key", []edit{
-		{tableGo, "next, err := t.List(node)\n", "next, err := t.List(node)\nif t.Entry(old).Key != old { err = code.BadNote.Errorf(\"no such node\") }\n"},
+		{"internal/protocol/handover/members.go", "err := s.Add(node)\n", "err := s.Add(node)\nif s.keys.Entry(old).Key != old { err = code.BadNote.Errorf(\"no such node\") }\n"},
 	}, "protocol/ledger.TestRekeysDoNotThwartDecrees"},
 
 	{"K2 only winners rekey", []edit{
