@@ -29,6 +29,9 @@ const maxReceiptResponse = 64 << 10
 // maxPartResponse has room for the largest part of a manifest. A member asks each gateway for up to 16 at once.
 const maxPartResponse = 16 << 10
 
+// maxRosterResponse has room for a piece of a roster beside the largest head, whose 2,048 gateways take 1.2 MB.
+const maxRosterResponse = 2 << 20
+
 // responseLimit returns the most bytes that a client takes in answer to a procedure. A process
 // may have thousands of trades in flight, and a liar could hold back the last byte of each answer.
 func responseLimit(procedure string) int {
@@ -37,6 +40,8 @@ func responseLimit(procedure string) int {
 		return maxReceiptResponse
 	case GatewayServiceManifestPartProcedure:
 		return maxPartResponse
+	case GatewayServiceRosterProcedure:
+		return maxRosterResponse
 	}
 	return MaxResponse
 }

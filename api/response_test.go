@@ -18,6 +18,8 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -115,6 +117,16 @@ func TestAPartOfAManifestIsNoLargerThanAPiece(t *testing.T) {
 	for size, want := range map[int]code.Code{12_000: "", 17_000: code.Unavailable} {
 		if _, err := answeringWith(t, size).ManifestPart(t.Context(), nil, new(ManifestPartRequest)); code.Of(err) != want {
 			t.Errorf("a part of %d bytes: %v", size, err)
+		}
+	}
+}
+
+func TestAPieceOfARosterIsNoLargerThanTheLargestHead(t *testing.T) {
+	const gatewayBytes = 2*(4+committee.MaxText) + len(sign.PublicKey{}) + 8
+	const largest = 2*genesis.MaxGateways*gatewayBytes + genesis.MaxSuccessionBytes + 128<<10 // the rest is for a pin, endorsements and events
+	for size, want := range map[int]code.Code{largest: "", 3 << 20: code.Unavailable} {
+		if _, err := answeringWith(t, size).Roster(t.Context(), nil, new(RosterRequest)); code.Of(err) != want {
+			t.Errorf("an answer of %d bytes: %v", size, err)
 		}
 	}
 }

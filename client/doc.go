@@ -10,7 +10,8 @@
 // 1 away. Above 200 the SDK moves on to the next gateway in its ranking, at most once a minute and for a token
 // unless another gateway has just been prompt, and closes the connection that it has left.
 //
-// The Go client takes at most 64 KiB in answer to Submit or Lookup, 16 KiB to ManifestPart, and 32 MiB to any other call.
+// The Go client takes at most 64 KiB in answer to Submit or Lookup, 16 KiB to ManifestPart, 2 MiB to Roster, and
+// 32 MiB to any other call.
 //
 // # Streams
 //

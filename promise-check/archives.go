@@ -59,7 +59,7 @@ func (p *play) archivesAway() {
 	check(os.Rename(archiveRoot(), archiveRoot()+".away"))
 	for range 2 {
 		p.handOver()
-		p.requireSaving("P55")
+		p.requireSaving("P56")
 	}
 	p.load.running.Go(func() { p.load.settle(event{From: 1}) })
 	p.requireHistory("")
@@ -71,7 +71,7 @@ func (p *play) archivesAway() {
 		fatal("the archives could not be put back")
 	}
 	p.record.end(e, nil)
-	p.requireHistory("B2 B7 B17 P55")
+	p.requireHistory("B2 B7 B17 P55 P56")
 }
 
 // spoilArchives spoils the archives of as many operators as have at most f seats together. The first is emptied, and its
@@ -102,8 +102,8 @@ func (p *play) spoilArchives() {
 		check(filepath.WalkDir(folder, p.flipABit))
 	}
 	b.undo()
-	p.requireSaving("P55")
-	p.requireHistory("B2 B7 B17 P55")
+	p.requireSaving("P56")
+	p.requireHistory("B2 B7 B17 P55 P56")
 	p.record.end(e, nil)
 }
 

@@ -102,9 +102,8 @@ func (h *gapsInHand) askBundle(ctx context.Context, bf *backfill, from committee
 	}
 	columns, err := remote.At(bf.Network, from).Bundle(ctx, ids, bytes)
 	return func() fetch.Outcome {
-		outcome := takeBundle(open, from, columns)
-		own := slices.ContainsFunc(columns, func(c batch.Column) bool { return c.Seat == open[0].seat && len(c.Pieces) > 0 })
-		if own && outcome != fetch.False && !bf.now().isPoolMate(from.Key) {
+		outcome, supplied := takeBundle(open, from, columns)
+		if supplied && !bf.now().isPoolMate(from.Key) {
 			h.supplier.Store(&from)
 		}
 		return outcome
@@ -112,8 +111,9 @@ func (h *gapsInHand) askBundle(ctx context.Context, bf *backfill, from committee
 }
 
 // takeBundle gives each column of an answer to its gathering. The answer is a part only if it is one for every batch still open.
-func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Column) fetch.Outcome {
-	outcome := fetch.Whole
+// It also reports whether the answer supplied a column of the node's own seat, which was checked and kept.
+func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Column) (outcome fetch.Outcome, supplied bool) {
+	outcome = fetch.Whole
 	for i, g := range gatherings {
 		var given []batch.Column
 		if i < len(columns) && len(columns[i].Pieces) > 0 {
@@ -121,12 +121,14 @@ func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Co
 		}
 		switch one := g.take(from, given); {
 		case one == fetch.False:
-			return one
+			return one, false
+		case one == fetch.Whole:
+			supplied = supplied || len(given) > 0 && given[0].Seat == g.seat
 		case one == fetch.Failed, one == fetch.Part && outcome == fetch.Whole:
 			outcome = one
 		}
 	}
-	return outcome
+	return outcome, supplied
 }
 
 func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {

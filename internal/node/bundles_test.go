@@ -125,3 +125,37 @@ func TestAnAnswerForSeveralBatchesIsBoundedAndKeepsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+// A dealer of another seat answers a bundle with what it calls the node's own columns.
+func TestOnlyACheckedColumnMakesADealerTheSupplier(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	first, _ := orderBatch(l, 1)
+	second, _ := orderBatch(l, 1)
+	for name, c := range map[string]struct {
+		answer   remote.ColumnList
+		supplies bool
+	}{
+		"true ones":              {remote.ColumnList{l.Column(first, 0), l.Column(second, 0)}, true},
+		"junk beyond the bundle": {remote.ColumnList{{}, {}, {Seat: 0, Pieces: []byte{1}}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := bare(l, l.State.Committee.Seats[0].Key)
+			runBare(t, n, withoutColumns(t, l), scripted{ledger: l, answer: func(context.Context, int, peer.Method, []byte) (wire.Value, error) {
+				return &c.answer, nil
+			}})
+			var hand gapsInHand
+			var open []*gathering
+			for _, id := range []batch.ID{first, second} {
+				open = append(open, &gathering{backfill: n.backfill, id: id, manifest: l.Manifests[id]})
+			}
+			check, err := hand.askBundle(t.Context(), n.backfill, l.State.Committee.Seats[1].Node, open)
+			if err != nil {
+				t.Fatal(err)
+			}
+			check()
+			if supplies := hand.supplier.Load() != nil; supplies != c.supplies {
+				t.Errorf("the dealer is the supplier: %v", supplies)
+			}
+		})
+	}
+}

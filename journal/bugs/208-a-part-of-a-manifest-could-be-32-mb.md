@@ -8,9 +8,9 @@
 
 **Cause.** `ManifestPart` had the general limit on answers. A member has up to 16 requests open at each gateway, so by arithmetic each liar could hold 512 MiB of its memory.
 
-**Fix.** The limit for that call is 16 KiB. The largest true part has under 11 KB.
+**Fix.** The limit for that call is 16 KiB. The largest true part has under 11 KB. A roster's pieces had the same fault. They share a call with its head, so their limit is 2 MiB.
 
-**Tests.** `TestAPartOfAManifestIsNoLargerThanAPiece`, by frames and by Connect.
+**Tests.** `TestAPartOfAManifestIsNoLargerThanAPiece` and `TestAPieceOfARosterIsNoLargerThanTheLargestHead`, by frames and by Connect.
 
 **What remains.** The fix bounds memory, and not the link. By frames that settlement took 46 s again, but by Connect it still took over nine minutes, and a liar chooses the way. It can also send frames for no call, which are read and dropped.
-A roster's pieces keep the general limit, because they share a call with its head.
+The TypeScript client, which pulls only rosters, keeps the general limit.
