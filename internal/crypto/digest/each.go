@@ -16,7 +16,7 @@ type stage struct {
 
 var stages = sync.Pool{New: func() any { return new(stage) }}
 
-// SumEach sets out[i] to Sum(label, message i), and is about three times as fast
+// SumEach sets out[i] to Sum(label, message i), and is two to four times as fast
 // where the processor can hash many short messages side by side.
 //
 // message appends the i-th message to buf. It is called in order, and before

@@ -6,10 +6,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
 
-// leastLanes is how many lanes must be busy, on average, to beat crypto/sha256.
+// leastLanes is how many lanes must be busy, on average, to beat the other ways.
 const leastLanes = 7
 
 // sumTogether hashes the staged messages side by side, unless that is slower.
@@ -20,7 +21,8 @@ func (s *stage) sumTogether(out []Hash) bool {
 		count := blocks(int(s.size[lane]))
 		counts[lane], longest = uint32(count), max(longest, count)
 	}
-	if !cpu.X86.HasAVX512BW || len(s.buf) < leastLanes*longest*sha256.BlockSize || len(s.buf) >= 1<<31 {
+	wide := cpu.X86.HasAVX512BW && len(s.buf) >= leastLanes*longest*sha256.BlockSize
+	if !wide && !hasSHA || len(s.buf) >= 1<<31 {
 		return false
 	}
 	for lane := range out {
@@ -28,9 +30,32 @@ func (s *stage) sumTogether(out []Hash) bool {
 		padded[size] = 0x80
 		binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(size))
 	}
-	sumLanes(&out[0], &s.buf[0], &s.start, &counts, &sumTables)
+	if wide {
+		sumLanes(&out[0], &s.buf[0], &s.start, &counts, &sumTables)
+	} else {
+		s.sumInPairs(out, &counts)
+	}
 	return true
 }
+
+var hasSHA = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
+
+// sumInPairs hashes neighbours of one length together. Any other message is paired with itself.
+func (s *stage) sumInPairs(out []Hash, counts *[lanes]uint32) {
+	for a := 0; a < len(out); {
+		b := a
+		if a+1 < len(out) && counts[a+1] == counts[a] {
+			b++
+		}
+		sumPair(&out[a], &out[b], &s.buf[s.start[a]], &s.buf[s.start[b]], int(counts[a]), &sumTables)
+		a = b + 1
+	}
+}
+
+// sumPair hashes count padded blocks, at least one, at each of a and b.
+//
+//go:noescape
+func sumPair(outA, outB *Hash, a, b *byte, count int, t *tables)
 
 // sumLanes hashes counts[i] padded blocks at buf[start[i]] into out[i]. It leaves
 // alone the lanes with no blocks.
@@ -43,6 +68,9 @@ type tables struct {
 	roundConstants [64]uint32 // section 4.2.2
 	bigEndian      [16]byte
 	blockSize      uint32
+
+	pairState      [8]uint32 // the initial state as the SHA extensions hold it: F, E, B, A, H, G, D, C
+	bigEndianPairs [16]byte
 }
 
 var sumTables = tables{
@@ -59,4 +87,7 @@ var sumTables = tables{
 	},
 	bigEndian: [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12},
 	blockSize: sha256.BlockSize,
+
+	pairState:      [8]uint32{0x9b05688c, 0x510e527f, 0xbb67ae85, 0x6a09e667, 0x5be0cd19, 0x1f83d9ab, 0xa54ff53a, 0x3c6ef372},
+	bigEndianPairs: [16]byte{7, 6, 5, 4, 3, 2, 1, 0, 15, 14, 13, 12, 11, 10, 9, 8},
 }

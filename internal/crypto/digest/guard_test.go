@@ -52,3 +52,31 @@ func TestAVX512StaysInItsOperands(t *testing.T) {
 		}
 	}
 }
+
+// Each message, and each result, lies against a page that cannot be touched.
+func TestPairsStayInTheirOperands(t *testing.T) {
+	if !hasSHA {
+		t.Skip("this processor lacks the SHA extensions")
+	}
+	src := rand.NewChaCha8([32]byte{1})
+	for _, side := range []guardtest.Side{guardtest.Start, guardtest.End} {
+		const most = 4 * sha256.BlockSize
+		in, out := [2]*[most]byte{guardtest.New[[most]byte](t, side), guardtest.New[[most]byte](t, side)}, [2]*Hash{guardtest.New[Hash](t, side), guardtest.New[Hash](t, side)}
+		for size := range most - 8 {
+			var padded [2][]byte
+			for i, length := 0, blocks(size)*sha256.BlockSize; i < 2; i++ {
+				if padded[i] = in[i][:length]; side == guardtest.End {
+					padded[i] = in[i][most-length:]
+				}
+				clear(padded[i])
+				src.Read(padded[i][:size])
+				padded[i][size] = 0x80
+				binary.BigEndian.PutUint64(padded[i][length-8:], 8*uint64(size))
+			}
+			sumPair(out[0], out[1], &padded[0][0], &padded[1][0], blocks(size), &sumTables)
+			if *out[0] != sha256.Sum256(padded[0][:size]) || *out[1] != sha256.Sum256(padded[1][:size]) {
+				t.Fatalf("a hash of %d bytes is wrong", size)
+			}
+		}
+	}
+}
