@@ -16,11 +16,29 @@ func machineBusy() func() bool {
 		if err != nil {
 			return false
 		}
-		cpu := stat.CPUTotal
-		idle := cpu.Idle + cpu.Iowait
-		total := idle + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		var idle, total float64
+		for _, cpu := range ownCores(proc, stat) {
+			idle += cpu.Idle + cpu.Iowait
+			total += cpu.Idle + cpu.Iowait + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		}
 		busy := lastTotal > 0 && 3*(idle-lastIdle) < total-lastTotal
 		lastIdle, lastTotal = idle, total
 		return busy
 	}
+}
+
+// ownCores returns the times of the cores on which this process may run, since it gains nothing from others that are idle.
+func ownCores(proc procfs.FS, stat procfs.Stat) (cores []procfs.CPUStat) {
+	self, err := proc.Self()
+	if err != nil {
+		return nil
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return nil
+	}
+	for _, core := range status.CpusAllowedList {
+		cores = append(cores, stat.CPU[int64(core)])
+	}
+	return cores
 }
