@@ -181,8 +181,11 @@ func (r *race) obstacle(l *lane, now time.Time) error {
 func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 	running := 0
 	for i := range r.lanes {
-		if l := &r.lanes[i]; l.running {
+		l := &r.lanes[i]
+		if l.running {
 			running++
+		}
+		if l.running || declined(l.err) {
 			at = later(at, l.began)
 		}
 	}

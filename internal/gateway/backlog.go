@@ -65,14 +65,14 @@ func (e *epoch) leaveWindow(id batch.ID) {
 	}
 }
 
-// oldestUnanswered returns the age of the oldest trade in the backlog, or zero. It leaves out what a longer
-// beat has added to that, since a smaller window would not shorten that wait, and would only leave the link idle.
-func (e *epoch) oldestUnanswered() time.Duration {
+// oldestUnanswered returns the age of the oldest trade in the backlog, or zero. It leaves out the stretch,
+// which is what a longer beat has added, since a smaller window would not shorten that wait.
+func (e *epoch) oldestUnanswered() (age, stretch time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	stretch = e.pipeline.Beat() - batch.ShortestBeat
 	if first := e.backlog.tickets.Front(); first != nil {
-		stretch := e.pipeline.Beat() - batch.ShortestBeat
-		return max(time.Since(first.Value.(*ticket).began)-stretch, 0)
+		age = max(time.Since(first.Value.(*ticket).began)-stretch, 0)
 	}
-	return 0
+	return age, stretch
 }

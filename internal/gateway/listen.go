@@ -24,7 +24,7 @@ type Browsers struct {
 func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.GatewayServiceHandler) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	start := func(whom string, server *api.Server, listener net.Listener) {
-		server.Connections = g.connections
+		server.Connections, server.Turns = g.connections, g.turns
 		context.AfterFunc(ctx, func() { server.Close() })
 		g.Log.Info("serving "+whom, "address", listener.Addr().String())
 		servers.Go(func() error {

@@ -31,8 +31,8 @@ type metrics struct {
 
 	anchorEpoch, anchorTime prometheus.Gauge
 
-	readWindow, connections, beat prometheus.Gauge
-	callUps                       prometheus.Counter
+	readWindow, connections, beat, turnWait prometheus.Gauge
+	callUps                                 prometheus.Counter
 
 	minute minute
 }
@@ -62,6 +62,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		certificates:  counters("certificates_total", "Certificates offered to the dealers, repeats included.").WithLabelValues(),
 		callUps:       counters("reserve_call_ups_total", "Batches whose reserve had to unseal after all.").WithLabelValues(),
 		beat:          gauge("beat_seconds", "Time between two cuts of batches."),
+		turnWait:      gauge("turn_wait_seconds", "Longest recent wait of a new call for CPU."),
 		convictions:   counters("convictions_total", "Times that a member's refusals were too many for chance.").WithLabelValues(),
 		saveSeconds:   histogram("save_seconds", "From a trade's arrival to its receipt.", prometheus.ExponentialBuckets(1.0/64, 2, 12)),
 		stageSeconds: with.NewHistogramVec(prometheus.HistogramOpts{

@@ -223,3 +223,22 @@ func TestAFallbackWaitsOnlyWhileTradesAreLateHereToo(t *testing.T) {
 		t.Errorf("4 s after the overload it waits %v", wait)
 	}
 }
+
+func TestAGatewayThatIsShortOfCPURefusesTradesLast(t *testing.T) {
+	for _, c := range []struct {
+		turn            time.Duration
+		yields, refuses bool
+	}{{100 * time.Millisecond, false, false}, {2 * time.Second, true, false}, {5 * time.Second, true, true}} {
+		d, now := newLimiters(nil), time.Now()
+		for range 40 {
+			now = now.Add(admission.Tick)
+			d.window.Answered(100, time.Millisecond)
+			d.noteWaits(c.turn, 0)
+			d.adjust(true, 100*time.Millisecond, now)
+		}
+		reads, declines := d.queues[readingOne].Places(), time.Duration(d.fallbackWait.Load()) == api.DeclineFallbacks
+		if declines != c.yields || (reads < 100) != c.yields || (d.trades.Places() < 100) != c.refuses {
+			t.Errorf("with turns after %v: %d places for trades, %d for reads, and declines is %v", c.turn, d.trades.Places(), reads, declines)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/attest"
+	"tidewater.example/sealed/internal/protocol/batch"
 )
 
 // challengeInterval bounds how often a gateway puts its members' challenges to the
@@ -36,6 +37,8 @@ func (g *gateway) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse,
 
 // proveTip puts the root of a batch of members' challenges to the dealers.
 func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipProof, error) {
+	// Proofs go ahead of new calls, so while those wait for CPU each proof would serve only a few.
+	follow.Sleep(ctx, min(time.Duration(g.turnWait.Load())/4, batch.LongestBeat))
 	return follow.ProveTip(ctx, g.Network, g.verifier, root)
 }
 

@@ -131,7 +131,7 @@ export class Race {
 
   #hedgeAt(now: number): number {
     const [{ budget }, overdueMs] = [this.pace, this.#overdueMs];
-    const began = Math.max(...this.#running.map((lane) => lane.began));
+    const began = Math.max(...this.#lanes.filter(({ running, error }) => running || error === DECLINED).map((lane) => lane.began));
     if (this.#lanes.some((lane) => !lane.running && this.#outrun(lane))) return began + overdueMs;
     const spent = Math.max(this.#hedges, RESERVE - budget.balance(now));
     return began + Math.min(overdueMs * HEDGE_GROWTH ** spent, MAX_HEDGE_DELAY * budget.promptMs);

@@ -270,3 +270,21 @@ func TestFewAreCalledBackInAnOverloadAndAllInAStall(t *testing.T) {
 		}
 	}
 }
+
+// A window that closed to the calm's rate would leave the dealers half idle, and would then measure only itself.
+func TestTheWindowLeavesRoomForTheCapacityWhenAnOverloadBegins(t *testing.T) {
+	w := NewWindow()
+	tick := func(answered, taken int, oldest time.Duration) int {
+		w.Answered(answered, 30*time.Millisecond)
+		return w.Adjust(taken, oldest)
+	}
+	for range 40 {
+		tick(50, 20, 100*time.Millisecond)
+	}
+	w.NoteWaits(0, 300*time.Millisecond)
+	for range 6 {
+		if places := tick(50, min(600, w.Places()), time.Second); places < 250 {
+			t.Fatalf("%d places", places)
+		}
+	}
+}

@@ -133,3 +133,15 @@ func TestTheBeatStretchesNoFurtherThanFillsABatch(t *testing.T) {
 		}
 	}
 }
+
+func TestALongWaitForTurnsStretchesTheBeatAtOnce(t *testing.T) {
+	for wait, want := range map[time.Duration]time.Duration{150 * time.Millisecond: batch.ShortestBeat, time.Second: batch.LongestBeat} {
+		p := newSim(t, sharetest.New(t, 4), 1).p
+		for range 3 {
+			p.NoteTurnWait(wait)
+		}
+		if p.Beat() != want {
+			t.Errorf("with turns after %v, the beat is %v", wait, p.Beat())
+		}
+	}
+}

@@ -12,7 +12,8 @@
 // is over one and a half beats, and halves when the median of the last sixteen is under one and a quarter. Up to a
 // beat is no queue: it is what a busy gateway takes to send a beat's trades, and a longer beat would only add to
 // it. While the gateway's own machine is over two thirds busy, the limits are a half and a quarter of a beat.
-// Otherwise the beat is never so long that its trades overflow a batch.
+// Otherwise the beat is never so long that its trades overflow a batch. It also doubles at once while new calls
+// wait over two beats for the gateway's CPU.
 //
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
