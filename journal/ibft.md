@@ -74,3 +74,12 @@ A hidden old seal is tested on the engines' own files, and not in whole nodes at
 - 10,000 new seeds of chaos gave no fork or halt, through 515,126 crashes. The longest wait afterwards was 8.6 s. Nor did 10,000 others after the fixes of the attack, through 516,916 crashes.
 - Every planted flaw is caught. Four safety flaws at first were not, by the 15 seeds that `make test` runs, and now have tests of their own.
 - Three minutes each of `make search` and `make storms` found nothing, in 104 and 60 trials. The search still finds a planted fork, a withheld manifest and an old folder that signs twice. Its other planted bugs were not run.
+
+These were run again on [the second design of the waits](ibft-waits.md#the-second-design), at 8f8c36c9, on a crowded machine.
+
+- The bugs' scenarios resume within 4.2 s, and bug 180's at 64 seats within 7.3 s. Beside 21 adaptive liars the worst p99 over an epoch is 1.2 s, and the longest hold 5.3 s.
+- 10,000 seeds from 47000001 gave no fork or halt, through 532,210 crashes. Spin's results are unchanged, as are the voting rules.
+- Half an hour each of `make search` and `make storms`, with one worker that got about 17 minutes of CPU, found nothing in 318 and 147 trials.
+- All 39 planted flaws of ordering are caught. Two of the new ones were not at first, and their tests were made stricter.
+- The search found its planted fork and lost trade. It had not found the withheld manifest when its ten minutes ran out, after some four on that bug. The other five were not run.
+- A block took 110 and 147 ms of CPU. With every sync at 3 s, seven nodes saved a trade in 12 s.
