@@ -1,6 +1,6 @@
 # 207. A lost watermark follows a standby into its seat, and stops saving beside f silent dealers
 
-**Status: fixed.**
+**Status: open.**
 
 **Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials.
 
@@ -22,21 +22,21 @@ A fourth dealer was locked out there, which misled: it still voted.
 The abstention is by design. What is wrong is the count. The threat model does not count a lost watermark, and promises a vote to every seat that it does not count.
 The runbook spoke only of more than 21 such dealers, and not of their sum with those that are down. The storms count the loss only in the committees that the node has or has won at that moment.
 
-**Fix.** A node that is unsure cannot offer, so it is seated as a late winner, and votes with a key from its key file. That file notes the epoch before the first vote. If it has the seat's key and no such note, the node begins its watermark afresh. It then tells its height, counts itself, and votes once it holds its columns.
+**Fix.** None. One was built, and taken out again because it could fork the order.
 
-- **It has not signed in this epoch,** by the note. A key that a reset brought back proves nothing, and is not taken so.
-- **Nor in a later one.** As a late winner it would have noted that epoch. As any other it would have erased this key.
-- **So its height misleads nobody.** The survey needs a true height only from those who have committed.
-- **It serves no revoked grant.** It has no share until a new block holds its late offer.
-- **An old key file breaks the first two,** if the data folder is old as well. The threat model already counts a late winner that rolls back its key file, and whatever restores that file can restore the watermark beside it ([bug 97](97-whole-machine-rollback.md)).
+A node that is unsure cannot offer, so it is seated as a late winner, and votes with a key from its key file. That file notes the epoch before the first vote. If it had the seat's key and no such note, the node began its watermark afresh, counted itself in its survey, and voted.
+That is sound while the key file is current. But a winner that has voted, and is then restored from a backup that leaves out `key.mark`, starts from the very bytes of one that has never voted. Only other dealers can tell the two apart, and beside f silent ones no honest witness need be in reach, as in [bug 97](97-whole-machine-rollback.md).
+So one must choose between a halt in the first case and a second signature in the other. The halt ends when any one dealer returns. The fork is for good.
 
-A dealer that loses its watermark after its offer still abstains, and the threat model now counts it, as the storms always did.
+A dealer that loses its watermark after its offer abstains too, and the threat model counts it, as the storms always did.
 
-**Tests.** `TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby`, `TestAWipedLateWinnerIsNotNewlySeatedAgain` and `TestASeatThatNeverVotedEndsTheDoubtButForgetsNoRecord`.
-`TestOneMoreDealerEndsTheHaltOfALostWatermark` and `TestConsentEndsTheHaltOfALostWatermark` now take the watermark after the winner has voted, and require the halt.
+**Tests.** `TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby` is expected to fail. Any cure must also pass `TestAWinnerRestoredWithoutItsWatermarkHelpsNoLiarToFork`.
+`TestOneMoreDealerEndsTheHaltOfALostWatermark` and `TestConsentEndsTheHaltOfALostWatermark` show the two ways out, for a winner that has voted.
 
-Before the fix, the whole-node tests gave the same results at 8315baf, so neither escrow nor IBFT brought it. The plan of 169458000203 failed in 2 runs of 5 here and in none of 6 there. Plans do not replay exactly, and those are too few to compare the rates.
+The whole-node tests gave the same results at 8315baf, so neither escrow nor IBFT brought it. The plan of 169458000203 failed in 2 runs of 5 here and in none of 6 there. Plans do not replay exactly, and those are too few to compare the rates.
 
-**Cost.** A late winner whose key file and data folder are both restored, with no watermark, used to abstain. It can now sign twice, as it always could with the watermark restored too.
+**Attempts to break it.** An independent tester attacked the cure, as it stood at 8f563d99.
 
-**Attempts to break it.** None by another tester.
+- **A backup without the watermark forked the order,** in 3 runs of 3, beside one liar of four. A receipt's block was replaced. Without the cure the winner abstains, and the true blocks stand. The threat model counted that winner as faulty, and the runbook forbids the backup. But it names `key.mark` as the file that must not go back, so a careful operator would remove just that one.
+- **A second use of one reset would do the same,** by reading: its key is among the file's own, so the cure took it for proof although a reset knows of no vote.
+- **The rest held,** by reading. The note is synced before the first vote, and 8315baf writes it too. No power loss, decayed file, old data folder or step of the runbook reaches the fork while the key file is current.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -79,9 +80,11 @@ func afterALostWatermark(t *testing.T, rest func(r *handoverRig, victim, stopped
 
 func TestSavingResumesBesideAWinnerThatLostItsWatermarkAsAStandby(t *testing.T) {
 	t.Parallel()
-	for _, catchesUp := range []bool{false, true} {
-		standbysLoss{watermark: true, catchesUp: catchesUp}.play(t, func(r *handoverRig, _, _ *Process) { r.mustResume() })
-	}
+	knownbug.Fails(t, 207, `up for a minute, and nothing is saved`, func(t *testing.T) {
+		for _, catchesUp := range []bool{false, true} {
+			standbysLoss{watermark: true, catchesUp: catchesUp}.play(t, func(r *handoverRig, _, _ *Process) { r.mustResume() })
+		}
+	})
 }
 
 func TestSavingResumesBesideAWinnerThatWasWipedAsAStandby(t *testing.T) {

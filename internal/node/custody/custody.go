@@ -88,8 +88,7 @@ type Host interface {
 	WaitingRekeys(*ledger.State) map[int]digest.Hash
 
 	// BeginRecord durably begins the record of what the dealer signs in the sitting epoch.
-	// neverVoted is [handover.Output.NeverVoted].
-	BeginRecord(s *ledger.State, neverVoted bool) error
+	BeginRecord(*ledger.State) error
 	// Seat gives the host its keys for the sitting epoch, or nil if it has none. It is called
 	// for each epoch, and again when the keys change. The host erases its copy.
 	Seat(*ledger.State, *handover.Keys) error
@@ -299,7 +298,7 @@ func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {
 func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	defer clear(out.Save)
 	if out.NewlySeated {
-		if err := host.BeginRecord(s, out.NeverVoted); err != nil {
+		if err := host.BeginRecord(s); err != nil {
 			return err
 		}
 	}

@@ -96,4 +96,4 @@ func TestAResetExpiresByALedgerThatIsDatedAhead(t *testing.T) {
 // A recorder is a bystander that lets a node take its seat.
 type recorder struct{ bystander }
 
-func (recorder) BeginRecord(*ledger.State, bool) error { return nil }
+func (recorder) BeginRecord(*ledger.State) error { return nil }

@@ -36,9 +36,6 @@ type Output struct {
 	// and KeyFile, and must sign nothing until both are durable. NewlySeated is then never
 	// set for that epoch again, so a record that is missing later is known to be lost.
 	NewlySeated bool
-	// NeverVoted says so of a late winner by its key file, and not only by the secrets, which may be an old copy.
-	// The node has signed in no later epoch either, or that file would say so, or would have lost this seat's key.
-	NeverVoted bool
 	// Save, if not nil, must replace the secrets file durably before anything is
 	// sent, from this Output or a later one. The caller then clears it.
 	Save []byte
@@ -211,7 +208,6 @@ func (p *Participant) voteWithNodeKey(t *tenure, voting sign.PublicKey) {
 		// A reset does not know that the node has voted, but the epoch's secrets do.
 		voted := t.secrets != nil && slices.Contains(p.key.Recovered, keys[i])
 		p.key.Voted, p.keyDirty, p.out.NewlySeated = t.epoch, true, !voted
-		p.out.NeverVoted = t.secrets == nil && i < len(p.key.Keys())
 	}
 	if t.secrets == nil {
 		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Position: p.key.Position, Signing: keys[i].Seed()}

@@ -20,8 +20,8 @@ func TestAWipedLateWinnerIsNotNewlySeatedAgain(t *testing.T) {
 		if out.KeyFile != nil {
 			late.keyFiles = append(late.keyFiles, out.KeyFile)
 		}
-		if p.Keys(2) == nil || out.NewlySeated != first || out.NeverVoted != first {
-			t.Fatalf("it has a key: %v, is newly seated: %v, and has never voted: %v", p.Keys(2) != nil, out.NewlySeated, out.NeverVoted)
+		if p.Keys(2) == nil || out.NewlySeated != first {
+			t.Fatalf("it has a key: %v, and is newly seated: %v", p.Keys(2) != nil, out.NewlySeated)
 		}
 	}
 }

@@ -164,18 +164,6 @@ func (f *File) Begin(epoch uint64) error {
 	})
 }
 
-// BeginAfresh is Begin for a node whose key file shows that it has signed nothing in the epoch, or in any later one.
-// That ends the doubt after a loss of the watermark, since no quorum of those epochs has counted on the node.
-func (f *File) BeginAfresh(epoch uint64) error {
-	return f.change(func(m *Mark) durability {
-		if epoch+1 < m.Epochs || epoch+1 == m.Epochs && m.recorded {
-			return unchanged
-		}
-		m.Unsure, m.Epochs, m.record, m.recorded = false, epoch+1, nil, true
-		return synced
-	})
-}
-
 // Confirm ends the doubt after a loss of the watermark, once the node has caught up in an
 // epoch. What it has signed in that epoch stays unknown.
 func (f *File) Confirm(epoch uint64) error {

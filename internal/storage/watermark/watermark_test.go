@@ -175,22 +175,6 @@ func TestALostWatermarkLeavesDoubtUntilItIsConfirmed(t *testing.T) {
 	}
 }
 
-func TestASeatThatNeverVotedEndsTheDoubtButForgetsNoRecord(t *testing.T) {
-	f := open(t, disktest.NewMem(), Mark{Unsure: true, Epochs: 4})
-	must(t, f.BeginAfresh(2))
-	if !f.Mark().Unsure {
-		t.Error("a past epoch has ended the doubt")
-	}
-	must(t, errors.Join(f.Confirm(5), f.BeginAfresh(5)))
-	if record, known := f.Record(5); !known || len(record) > 0 {
-		t.Errorf("the new record is %q, and known: %v", record, known)
-	}
-	must(t, errors.Join(f.SetRecord(5, 9, []byte("signed")), f.BeginAfresh(5)))
-	if record, _ := f.Record(5); string(record) != "signed" {
-		t.Errorf("the record has become %q", record)
-	}
-}
-
 func TestAnOldFolderLowersNoWatermark(t *testing.T) {
 	data, want := lived(t)
 	f := open(t, diskWith(t, data), Mark{Unsure: true})
