@@ -24,4 +24,17 @@ The first design passed over a gap once every file had gone beyond it. That woul
 The merged file is byte for byte that of a single process (`TestMergedShardsAreTheSingleFileHoweverTheyGrow`, and the transcript `shards.txt` on a running cluster).
 `BenchmarkMerge` joined four files of 2 KB trades at 170,000 a second on a busy machine, with the sync. That is about 500 MB a second, so the disk binds there too.
 
+## Through the command
+
+Four dealers held 65,536 trades of 2 KB, on seven crowded cores. These are two runs of `sealed settle --out`, with the shards one after another, so they show how the work divides and not a combined rate.
+
+| | CPU, s | Wall, s |
+|---|---|---|
+| One process | 5.1, 4.9 | 5.7, 5.7 |
+| The first shard of four | 1.6, 1.5 | 2.7, 2.0 |
+| Each other shard | 1.3 to 1.7 | 0.5 to 0.9 |
+| `merge`, whose file was the single process's | 0.7, 0.4 | 0.7, 0.6 |
+
+So a shard costs 30% of the whole. Why the ledger's first stripe waits 1.5 s longer was not traced. A third of the CPU is the kernel's. The command writes and checks its file at each line.
+
 The office and the lab's own settlement do not use shards.
