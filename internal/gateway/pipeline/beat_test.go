@@ -116,13 +116,14 @@ func TestSlowBlocksMakeFewerBatches(t *testing.T) {
 
 // At the grid's peak a beat of 400 ms made as many batches as one of 200, and each trade waited longer.
 func TestTheBeatStretchesNoFurtherThanFillsABatch(t *testing.T) {
-	for rate, want := range map[int]time.Duration{2000: batch.LongestBeat, 3300: 2 * batch.ShortestBeat, 8000: batch.ShortestBeat} {
+	for rate, want := range map[int]time.Duration{1800: batch.LongestBeat, 3300: 2 * batch.ShortestBeat, 8000: batch.ShortestBeat} {
 		for _, start := range []time.Duration{batch.ShortestBeat, batch.LongestBeat} {
 			b, now := beat{period: start}, time.Unix(0, 0)
 			b.observe(50 * time.Millisecond)
 			for range 40 {
+				now = now.Add(400 * time.Millisecond) // the trades come in bursts, as the blocks do
 				for range rate / 2 {
-					now = now.Add(time.Second / time.Duration(rate))
+					now = now.Add(time.Second / 5 / time.Duration(rate))
 					b.add(now)
 				}
 				b.observe(time.Second)

@@ -50,11 +50,14 @@
 // batch in which refusals force a call-up, or would have, two later ones have no reserve, up to 16 ahead. A trade
 // is still saved only with q acks, each from a dealer that made the whole check.
 //
+// At that time it leaves out the seats that owe their signature, or the answer to an earlier batch. They are called
+// up after as long again, and at most 2 s.
+//
 // If a quorum has answered a batch of 128 trades or more, and at most a twelfth of them need further acks, those go
 // into a second batch instead, which has no reserve. A gateway has one such batch unanswered at a time.
 //
 // Liars that answer just too late can force a call-up for every batch. Its acks then take four times as long, and
-// 30 ms more, and every seat unseals it.
+// 30 ms more, and every seat unseals it. They take twice that if the batch needs a seat that is behind.
 //
 // # When a gateway certifies
 //

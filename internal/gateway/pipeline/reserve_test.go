@@ -167,3 +167,36 @@ func TestCheatersInEveryBatchDoNotLoadTheReserve(t *testing.T) {
 		t.Errorf("the slowest dealer unsealed %d shares for %d trades", s.shares[63], s.trades)
 	}
 }
+
+// Fourteen seats are dead, and six take three beats over a batch, one after another. Six of the others always straggle.
+func TestStragglersDoNotSwampAReserveThatIsBehind(t *testing.T) {
+	const ms = time.Millisecond
+	s := newSim(t, sharetest.New(t, 64), 1)
+	var free [64]time.Time
+	var worst time.Duration
+	s.signs = func(seat int) (time.Duration, bool) {
+		if seat < 14 {
+			return -1, false
+		}
+		return time.Duration(64-seat) * ms / 8, true
+	}
+	s.answer = func(seat int) (time.Duration, bool) {
+		switch {
+		case seat < 14:
+			return -1, false
+		case seat < 20:
+			wait := max(free[seat].Sub(s.now), 0) + 300*ms
+			free[seat], worst = s.now.Add(wait), max(worst, wait)
+			return wait, true
+		case seat < 26:
+			return 150 * ms, true
+		}
+		return 30 * ms, true
+	}
+	s.load(signingRate, 3*time.Second)
+	s.run()
+	t.Logf("the slow dealers' queue reached %v, and the slowest trade took %v", worst, slices.Max(s.waits))
+	if len(s.waits) != s.trades || worst > time.Second {
+		t.Errorf("%d of %d trades were saved", len(s.waits), s.trades)
+	}
+}
