@@ -64,3 +64,8 @@ The answer depends on the tunnel's cost and on how the draw crowds dealers onto 
 
 In the fifth, cheaters switched the reserve off, the crowded machines' dealers then signed late, and everybody fetched their spares. Do second batches end that loop, so that `siege` keeps up? What does `dead_third` do under another draw, and where does `two_handovers` lose its time?
 Only the grid has machines of unequal load at this rate.
+
+## The question of the seventh cluster, written before it
+
+In the sixth, the handover of `siege` set off call-ups that kept the crowded machines saturated, and the beat flapped up to 400 ms in `dead_third`. With both cured, which targets are met? Are the stalls of `twice_peak` gone with the new waits, and does `burst` fit in 3 s now that gateways delay fallbacks?
+The load's own machines spoilt the sixth's `two_handovers`, so more of those are tried before the best are kept. None of these rates fits on one machine.
