@@ -33,10 +33,14 @@ func LoadAnchor(path string, g *Genesis) (*Anchor, error) {
 // CheckRoster refuses to have a trade judged by a roster that the authority's retired keys could have made up.
 // Of their rosters it takes the last, and the very one that was in force at the trade's block.
 func (a *Anchor) CheckRoster(r *Roster, t *Trade) error {
-	switch {
-	case r.Disowned(a.verifier):
+	if r.Disowned(a.verifier) {
 		return errDisowned(r)
-	case r.Covers(t.Roster) && !r.Speaks(a.verifier, t.Roster):
+	}
+	if !r.Covers(t.Roster) {
+		return nil
+	}
+	// A roster of later keys than the anchor knows is the caller's own choice, as in a profile.
+	if _, retired := a.verifier.Retirement(r.Succession); retired && !r.Speaks(a.verifier, t.Roster) {
 		return code.StaleRoster.Errorf("roster %d is signed by keys that the authority has since retired, and the trade's block does not name it; give roster %d or a later one", r.Number, a.file.Succession.Mandate(a.file.Ledger).Rosters)
 	}
 	return nil

@@ -86,8 +86,50 @@ func retiredKeysMisleadNobody(t *testing.T, send func(g *grid, profile string) (
 	}
 }
 
+// unorderedHeirsMisleadNobody is retiredKeysMisleadNobody for a transfer that the holders signed, and then let lapse.
+func unorderedHeirsMisleadNobody(t *testing.T, send func(g *grid, profile string) (client.ID, error)) {
+	t.Parallel()
+	g := newGrid(t)
+	lapsed, heir := g.heirs()
+	twin := g.signedBy(lapsed, heir, g.withNewKeys("bob", newBob))
+	g.replaceKeys("bob", newBob)
+	if twin.Ref() != g.inForce.Ref() {
+		t.Fatal("the heir has not signed the very roster that is in force")
+	}
+	forged := g.withNewKeys("bob", thiefSeed)
+	forged.Cards[len(forged.Cards)-1].Since-- // as if the thief's key were in force already
+	forged.Cards[len(forged.Cards)-2].Name = "nobody"
+	g.signedBy(lapsed, heir, forged)
+	bob, _ := g.start(g.install(newBob))
+
+	// A member that kept the twin would trust the heir after its next start, and nobody else.
+	for _, r := range []*client.Roster{forged, twin} {
+		g.bad.roster.Store(r)
+		g.good.roster.Store(r)
+		profile := g.install(1)
+		if id, err := send(g, profile); !errors.Is(err, client.ErrStaleRoster) {
+			_, unread := bob.Read(within(t, ample), id)
+			t.Errorf("the member takes the heir's roster %d: %v; bob's read: %v", r.Number, err, unread)
+			continue
+		}
+		g.good.roster.Store(g.inForce)
+		id, err := send(g, profile)
+		g.must(err)
+		_, err = bob.Read(within(t, ample), id)
+		g.must(err)
+	}
+}
+
 func TestRetiredKeysOfTheAuthorityMisleadNoMember(t *testing.T) {
-	retiredKeysMisleadNobody(t, func(g *grid, profile string) (client.ID, error) {
+	retiredKeysMisleadNobody(t, sendToBob(t))
+}
+
+func TestHeirsOfAnUnorderedTransferMisleadNoMember(t *testing.T) {
+	unorderedHeirsMisleadNobody(t, sendToBob(t))
+}
+
+func sendToBob(t *testing.T) func(g *grid, profile string) (client.ID, error) {
+	return func(g *grid, profile string) (client.ID, error) {
 		m, err := client.Open(profile)
 		if err != nil {
 			return client.ID{}, err
@@ -113,7 +155,7 @@ func TestRetiredKeysOfTheAuthorityMisleadNoMember(t *testing.T) {
 			return client.ID{}, err
 		}
 		return receipt.ID, nil
-	})
+	}
 }
 
 // Retired keys can sign any cards under an old number, so only a block or the transfer vouches for a roster of theirs.

@@ -13,7 +13,15 @@ import (
 )
 
 func TestRetiredKeysOfTheAuthorityMisleadNoTypeScriptMember(t *testing.T) {
-	retiredKeysMisleadNobody(t, func(g *grid, profile string) (client.ID, error) {
+	retiredKeysMisleadNobody(t, sendToBobInTypeScript(t))
+}
+
+func TestHeirsOfAnUnorderedTransferMisleadNoTypeScriptMember(t *testing.T) {
+	unorderedHeirsMisleadNobody(t, sendToBobInTypeScript(t))
+}
+
+func sendToBobInTypeScript(t *testing.T) func(g *grid, profile string) (client.ID, error) {
+	return func(g *grid, profile string) (client.ID, error) {
 		ts, submit := newScript(t), request{Profile: profile, Verb: "submit", To: "bob", Body: body}
 		if g.good.roster.Load() != g.inForce {
 			submit.TimeoutMs = 2000
@@ -29,7 +37,7 @@ func TestRetiredKeysOfTheAuthorityMisleadNoTypeScriptMember(t *testing.T) {
 		must(t, err)
 		_, err = client.LoadRoster(filepath.Join(profile, "fetched-roster.json"), g.Genesis)
 		return receipt.ID, err
-	})
+	}
 }
 
 func TestTypeScriptTakesAnchorsOnlyFromThePresentKeys(t *testing.T) {

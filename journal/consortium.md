@@ -25,7 +25,7 @@ Only the last was built. Three more rules came from trying to break it.
 - **The longest succession must not win.** The first version kept whichever mandate had more transfers. A thief of the old keys can make up any number, and a member that had cached one would have refused the true heirs for good. A succession now counts only if it goes on from the committee's.
 - **The heirs sign too.** A key that nobody holds would end the authority, so `apply` wants a threshold of the new keys. The ledger does not, since the old keys could as well hand over to a thief.
 
-**What is left.** Whoever knows only genesis cannot know of a retirement: `sealed verify` without `--anchor`, and a newcomer until its first committee. A transfer that is signed and never ordered looks true to clients until another is ordered.
+**What is left.** Whoever knows only genesis cannot know of a retirement: `sealed verify` without `--anchor`, and a newcomer until its first committee. A transfer that is signed and never ordered looked true to clients, until [bug 214](bugs/214-heirs-of-a-lapsed-transfer.md). Its heirs can still sign anchors.
 
 ## Adding and retiring nodes
 

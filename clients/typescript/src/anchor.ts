@@ -20,7 +20,7 @@ export function readAnchorDecree(d: Decoder) {
 
 /** Checks that the authority signed an anchor. Of keys that are known to be retired, it takes only the last. */
 export function checkAnchorDecree(genesis: Genesis, decree: ReturnType<typeof readAnchorDecree>, retirement: Retirement) {
-  const legacy = retirement(decree.succession);
+  const legacy = retirement(decree.succession).last;
   ensure(
     !legacy || legacy.anchor === decree.hash,
     "bad_committee",

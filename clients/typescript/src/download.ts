@@ -68,7 +68,7 @@ export class Download {
     this.#transfer = new Transfer<Gateway, Piece | Gateway>(this.#intervalMs, pullBudget(member.budget), missing, performance.now());
   }
 
-  readonly #retirement: Retirement = (succession) => this.member.retirement?.(succession);
+  readonly #retirement: Retirement = (succession) => this.member.retirement?.(succession) ?? { ordered: 0 };
 
   get ended(): boolean {
     return this.#end.signal.aborted;

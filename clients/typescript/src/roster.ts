@@ -70,7 +70,7 @@ type Signed = Pick<Head, "file" | "ref">;
 
 /** Reports whether the roster's signers are known to have been retired before the ledger could order it. */
 function disowned({ file, ref }: Signed, retirement: Retirement): boolean {
-  const last = retirement(file.succession);
+  const { last } = retirement(file.succession);
   return !!last && (ref.number > last.rosters || (ref.number === last.rosters && ref.number > 0 && hex(ref.digest) !== last.roster));
 }
 
@@ -79,8 +79,9 @@ function disowned({ file, ref }: Signed, retirement: Retirement): boolean {
  * only if something else vouches for it: the block, or the transfer that retired them.
  */
 export function vouchedFor(roster: Signed, retirement: Retirement, named: RosterRef): boolean {
-  const last = retirement(roster.file.succession);
-  return !last || (!disowned(roster, retirement) && ([last.rosters, named.number].includes(roster.ref.number) || named.number === 0));
+  const { last, ordered } = retirement(roster.file.succession);
+  if (!last) return roster.file.succession.length === ordered; // a further transfer may be signed, and never ordered
+  return !disowned(roster, retirement) && ([last.rosters, named.number].includes(roster.ref.number) || named.number === 0);
 }
 
 /** The places of a roster's first cards. It never changes, so later rosters share it until they have many more. */

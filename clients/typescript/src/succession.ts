@@ -86,8 +86,11 @@ export function signedByAuthority(genesis: Genesis, digest: Bytes, by: ReturnTyp
   return endorsedBy(authority, digest, by.endorsements);
 }
 
-/** Returns what remains valid of the word of a succession's keys if they are known to be retired, and otherwise nothing. */
-export type Retirement = (succession: Succession) => Legacy | undefined;
+/**
+ * Returns how many transfers are known to be ordered. If a succession's keys are known to be
+ * retired, it also returns what remains valid of their word.
+ */
+export type Retirement = (succession: Succession) => { last?: Legacy; ordered: number };
 
 /** Reports whether a succession leads to the keys of a mandate, or on from those. */
 export const under = (ledger: Bytes, succession: Succession, mandate?: Mandate): boolean =>
@@ -98,5 +101,5 @@ export const retirementBy =
   (ledger: Bytes, committees: Mandate | undefined, heeded: Succession = []): Retirement =>
   (succession) => {
     const mandate = under(ledger, heeded, committees) ? mandateOf(ledger, heeded) : committees;
-    return under(ledger, succession, mandate) ? undefined : mandate;
+    return { last: under(ledger, succession, mandate) ? undefined : mandate, ordered: mandate?.transfers ?? 0 };
   };

@@ -69,14 +69,23 @@ func (v *Verifier) Heed(s genesis.Succession) {
 
 // Retirement reports whether v knows that the keys to which s leads are not the authority's, and returns what remains valid of their word.
 func (v *Verifier) Retirement(s genesis.Succession) (_ committee.Legacy, retired bool) {
+	m := v.mandate()
+	return m.Legacy, !s.Under(v.ledger, m)
+}
+
+// Confirms reports whether v knows that the keys to which s leads are the authority's.
+// Signatures do not show that, since a transfer may be signed and never ordered.
+func (v *Verifier) Confirms(s genesis.Succession) bool { return s.Mandate(v.ledger) == v.mandate() }
+
+func (v *Verifier) mandate() committee.Mandate {
 	v.mu.RLock()
 	m, heeded := v.known.latest.Mandate, v.heeded
 	v.mu.RUnlock()
 	// Retired keys can make up a succession of any length, so one counts only if it goes on from the committee's.
 	if uint64(len(heeded)) > m.Transfers && heeded.Under(v.ledger, m) {
-		m = heeded.Mandate(v.ledger)
+		return heeded.Mandate(v.ledger)
 	}
-	return m.Legacy, !s.Under(v.ledger, m)
+	return m
 }
 
 // CheckDecree checks that the authority has signed d, by keys that v does not know to be retired.

@@ -86,6 +86,18 @@ func TestRetiredKeysOrderNoDecree(t *testing.T) {
 	}
 }
 
+func TestNewKeysChangeNoRosterUntilACommitteeHoldsTheirMandate(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	transfer, heirs := l.Transfer()
+	enacts(t, l, "", transfer)
+	l.Authority = heirs
+	enacts(t, l, "", l.Decree(ledger.Decree{Act: ledger.AllowVersion, Protocol: 2}))
+	change := l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: ledger.RosterRef{Number: 1, Digest: [32]byte{1}}})
+	enacts(t, l, code.Unavailable, change)
+	l.FinishHandover()
+	enacts(t, l, "", change)
+}
+
 func TestATransferNamesUsableKeysAndWhatIsInForce(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	enacts(t, l, "", l.Anchor(1))

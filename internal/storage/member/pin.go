@@ -29,6 +29,8 @@ func (r *Roster) Disowned(v *ledger.Verifier) bool {
 // Speaks reports whether r covers a roster that a block names, and v has no reason to doubt its word on that one.
 // Retired keys can still sign any cards under an old number. So a roster of theirs
 // speaks only if something else vouches for it: the block, or the transfer that retired them.
+// The heirs of a transfer that v does not know to be ordered do not speak at all: whoever kept even
+// the true roster under their signatures would trust them at its next start.
 func (r *Roster) Speaks(v *ledger.Verifier, named ledger.RosterRef) bool {
 	return r.Covers(named) && r.vouchedFor(v, named)
 }
@@ -36,7 +38,7 @@ func (r *Roster) Speaks(v *ledger.Verifier, named ledger.RosterRef) bool {
 func (r *Roster) vouchedFor(v *ledger.Verifier, named ledger.RosterRef) bool {
 	last, retired := v.Retirement(r.Succession)
 	if !retired {
-		return true
+		return v.Confirms(r.Succession)
 	}
 	return !r.Disowned(v) && (r.Number == last.Rosters || r.Number == named.Number || named.Number == 0)
 }
