@@ -67,3 +67,12 @@ Commands keep no state, and a wiped node has lost its own, so `sealed status` sa
 ## What has been run
 
 From the built package, the guide's ledger of 4 seats took 16 traders in a closed loop while an operator joined, another retired, a dealer moved and the authority was replaced. In one run on nine shared cores it saved 1,126 trades across three handovers, with none failed, a median wait of 103 ms and a longest of 350 ms. Settlement rebuilt them all, and so did the counterparty from two dealers, one of them the newcomer.
+
+The same changes were made once by hand on two trial clusters, with four members submitting by command, on a machine whose load average passed 400. No trade failed, and settlement rebuilt all.
+
+| Cluster | Trades | A moved dealer was ready again, after `apply` | Sampled reads from a bare threshold of dealers |
+|---|---|---|---|
+| 7 seats, 14 nodes, rounds of 8 s, with an archive | 949 | 9 s | 30 of 30, from two newcomers and one other |
+| 64 seats, 64 nodes | 244 | 20 s | 8 of 8, from four newcomers and 18 others |
+
+Nothing has been run at the grid's rate, or with 600 nodes. The dashboard's queries are tested against Prometheus, but no Grafana was at hand to draw it.
