@@ -127,7 +127,7 @@ func TestPrometheusAnswersEveryQueryOfTheDashboardAndTheRules(t *testing.T) {
 	if !*withPrometheus {
 		t.Skip("make test-alerts runs this")
 	}
-	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Nodes: 5, Gateways: 1})
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Nodes: 5, Gateways: 1, Archiving: devnet.Archiving{Archive: t.TempDir()}})
 	check(t, err)
 	defer cluster.Close()
 	cluster.Command = []string{"sealed"}

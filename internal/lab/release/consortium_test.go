@@ -40,6 +40,7 @@ if sealed authority sign $ledger --key ben/key coop/gym.json; then exit 1; fi
 for holder in cho dee; do sealed authority sign $ledger --key $holder/key coop/gym.json; done
 sealed authority apply $ledger coop/gym.json
 echo 'the first of the gym' | sealed submit --profile gym --to bakery --timeout 5m -
+until sealed status --genesis public/genesis.json | grep -E '^round +4,'; do sleep 1; done # which the replacement called
 until sealed status --genesis public/genesis.json | grep '^isle-1 .* 127.0.0.1:7411 .*dealer, ready'; do sleep 1; done
 
 stop() { for pid in $(jobs -p); do if grep -qaE "$1" /proc/$pid/cmdline; then kill -9 $pid; fi; done; }
@@ -136,7 +137,7 @@ func startLoad(ctx context.Context, author *client.Member) *load {
 				}
 				select {
 				case <-l.stopping:
-					return nil
+					return l.trade(ctx, author) // one that begins after the last change
 				default:
 				}
 			}
