@@ -66,7 +66,7 @@ Commands keep no state, and a wiped node has lost its own, so `sealed status` sa
 
 ## What has been run
 
-From the built package, the guide's ledger of 4 seats took 16 traders in a closed loop while an operator joined, another retired, a dealer moved and the authority was replaced. In one run on nine shared cores it saved 1,126 trades across three handovers, with none failed, a median wait of 103 ms and a longest of 350 ms. Settlement rebuilt them all, and so did the counterparty from two dealers, one of them the newcomer.
+From the built package, the guide's ledger of 4 seats took 16 traders in a closed loop while an operator joined, another retired, a dealer moved and the authority was replaced. Three runs on nine shared cores saved 1,126, 621 and 1,173 trades, and none failed. The median waits were 103, 358 and 102 ms, and the longest 350 ms, 11 s and 315 ms. The second ran at a load average near 300, and failed the test because the script stopped the load before the last handover. The script now waits for it. In each run settlement rebuilt every trade, and so did the counterparty from two dealers, one of them the newcomer.
 
 The same changes were made once by hand on two trial clusters, with four members submitting by command, on a machine whose load average passed 400. No trade failed, and settlement rebuilt all.
 
