@@ -29,11 +29,19 @@ const recallPause = 5 * time.Second
 
 // openStore opens the history, and the reader of what it has dropped.
 func (rp *replica) openStore(dir string) (err error) {
-	rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...)
-	rp.store, err = store.OpenWith(rp.FS, dir, store.Options{SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(), Recall: rp.recallVolume})
+	// The catalogue is read no sooner than it is needed, since opening the store may discard it.
+	load := sync.OnceFunc(func() { rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...) })
+	rp.store, err = store.OpenWith(rp.FS, dir, store.Options{
+		SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(),
+		Recall: func(number uint64) (*volume.Index, []*ledger.Block, error) {
+			load()
+			return rp.recallVolume(number)
+		},
+	})
 	if err != nil {
 		return err
 	}
+	load()
 	if base := rp.store.Base(); base.Volumes > 0 {
 		err = rp.checkVolume(base.Volumes - 1)
 	}
@@ -77,7 +85,7 @@ func (bf *backfill) startArchiver() *archiver.Archiver {
 		return nil
 	}
 	a := archiver.New(archiver.Config{
-		Options: bf.Archive, Genesis: bf.Genesis, Self: bf.self, Store: bf.store, Reader: bf.cold, Host: archiveHost{bf}, Log: bf.Log,
+		Options: bf.Archive, Genesis: bf.Genesis, Self: bf.self, Store: bf.store, Reader: bf.cold, Host: archiveHost{bf}, Marks: bf.mark, Log: bf.Log,
 	})
 	if bf.Metrics != nil {
 		a.Register(bf.Metrics)
@@ -106,6 +114,8 @@ func (c archiveChecker) CheckHeight(height uint64) (found []error, err error) {
 type archiveHost struct{ *backfill }
 
 func (h archiveHost) State() *ledger.State { return h.now().State }
+
+func (h archiveHost) Stocked() { h.changed.raise() }
 
 func (h archiveHost) want(bytes int) fetch.Want {
 	v := h.now()

@@ -24,7 +24,7 @@ func (bf *backfill) settleDebt() error {
 		return nil
 	}
 	bf.owedUpTo.CompareAndSwap(0, bf.now().Tip.Height)
-	if bf.store.MissingUpTo(bf.owedUpTo.Load()) {
+	if bf.missingUpTo(bf.owedUpTo.Load()) {
 		return nil
 	}
 	if err := bf.store.Sync(); err != nil {
@@ -41,7 +41,7 @@ func (bf *backfill) hasJoined(v *view) bool {
 		return v.Handover.KeyEntry(bf.self) != nil // its decree may be in the very next block
 	}
 	bf.joinsAt.CompareAndSwap(0, v.Tip.Height)
-	if !bf.joined.Load() && !bf.store.MissingUpTo(bf.joinsAt.Load()) && bf.must(bf.store.Sync(), "syncing columns") == nil {
+	if !bf.joined.Load() && !bf.missingUpTo(bf.joinsAt.Load()) && bf.must(bf.store.Sync(), "syncing columns") == nil {
 		bf.Log.Info("this node holds its seat's columns, and asks to take part in draws", "height", bf.joinsAt.Load())
 		bf.joined.Store(true)
 	}

@@ -139,7 +139,11 @@ func (bf *backfill) takeStock() {
 	exact := ledger.Spans{}.With(all...)
 	stuck.Positions = exact.Joined(ledger.MaxSpans)
 	stuck.Between = stuck.Positions.Len() - exact.Len()
-	bf.holes.Store(&holes{missing: len(gaps), damaged: damaged, stuck: stuck})
+	missing := len(gaps)
+	if bf.store.OwesVolumes() {
+		missing = fillPage
+	}
+	bf.holes.Store(&holes{missing: missing, damaged: damaged, stuck: stuck})
 }
 
 // isWithin reports whether spans hold every position of a gap's batch.

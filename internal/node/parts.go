@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/node/custody"
+	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -81,6 +82,7 @@ type rotation struct {
 type server struct {
 	*replica
 
+	snapshots    *join.Server
 	sittingProof atomic.Pointer[encodedCommittee]
 	lookingBack  *slots // for dealers and gateways that read history
 	trailing     *slots // for others that do

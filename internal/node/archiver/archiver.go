@@ -5,6 +5,8 @@
 // once it has read them back (drop.go). One looks for dropped files that an archive has lost, and makes
 // them again from the other seats (mend.go). The nodes of one operator share an archive, and take turns to put (file.go).
 //
+// A node that joined from a snapshot also looks for the volumes before that (owed.go).
+//
 // Only the catalogue and the store's base are durable. After a restart the rest is found out again.
 package archiver
 
@@ -66,6 +68,8 @@ func (o Options) VolumeBytes() uint32 {
 type Host interface {
 	// State returns the state after the last durable block.
 	State() *ledger.State
+	// Stocked is called when the node has ceased to owe volumes.
+	Stocked()
 	FetchBlock(ctx context.Context, height uint64, check func(*ledger.Block) error) (*ledger.Block, error)
 	FetchManifest(ctx context.Context, epoch uint64, c *batch.Certificate) (*batch.Manifest, error)
 	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild.
@@ -82,6 +86,7 @@ type Config struct {
 	Store   *store.Store
 	Reader  *cold.Reader // of the Archives
 	Host    Host
+	Marks   Marks
 	Log     *slog.Logger
 }
 
@@ -94,8 +99,10 @@ type Archiver struct {
 
 	unstored, overdue, lost, fewestSeats atomic.Int64
 
+	marking sync.Mutex // held while Marks are used
+
 	mu       sync.Mutex
-	scrubbed []cold.File // files that the scrub has found wanting
+	suspects []cold.File // for the mender to look at
 }
 
 // New returns an Archiver that has not begun.
@@ -116,6 +123,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	loops.Go(func() { a.packVolumes(ctx) })
 	loops.Go(func() { a.dropVolumes(ctx) })
 	loops.Go(func() { a.mendVolumes(ctx) })
+	loops.Go(func() { a.settleVolumes(ctx) })
 	loops.Go(func() { a.countSeats(ctx) })
 	loops.Wait()
 }
@@ -131,9 +139,18 @@ func (a *Archiver) poll() time.Duration { return a.Wait / 10 }
 
 var errReplaced = errors.New("this node has no seat")
 
+// seat returns this node's. A dealer that was replaced keeps it until its term ends.
+func (a *Archiver) seat() (seat int, ok bool) {
+	state := a.Host.State()
+	if _, seat, listed := state.Registry.Node(a.Self); listed {
+		return seat, true
+	}
+	return state.Committee.SeatOf(a.Self)
+}
+
 // files returns those that this node answers for, of one volume.
 func (a *Archiver) files(number uint64) (files []cold.File, err error) {
-	_, seat, listed := a.Host.State().Registry.Node(a.Self)
+	seat, listed := a.seat()
 	if !listed {
 		return nil, errReplaced
 	}

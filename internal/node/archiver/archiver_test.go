@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -305,6 +306,55 @@ func TestALostIndexAndADamagedCatalogueAreRebuilt(t *testing.T) {
 			}
 			if kept, err := m.Store.Block(block.Header.Height); block.Header.Closes() && (err != nil || kept.Header != block.Header) {
 				t.Fatalf("closing block %d needs the archive: %v", block.Header.Height, err)
+			}
+		}
+	})
+}
+
+// adopted returns a disk on which a node has joined at the base of another.
+func (m *member) adopted() *disktest.Mem {
+	t, mem := m.rig.t, disktest.NewMem()
+	var records []volume.Record
+	for n := range m.Store.Base().Volumes {
+		records = append(records, *m.catalogue.At(n))
+	}
+	ok(t, store.Adopt(mem, "/history", m.Store.Base(), records, func(number uint64) (*volume.Index, []*ledger.Block, error) {
+		return m.Reader.Recall(t.Context(), number)
+	}))
+	m.rig.fill(mem, 0)
+	return mem
+}
+
+func TestAJoinedNodeOwesItsVolumesUntilItHasFoundThem(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		former := r.start(0, b)
+		time.Sleep(settle)
+		wiped, newcomer, emptied := r.open(former.adopted(), 0, b), r.open(former.adopted(), 4, b), r.open(former.adopted(), 0, newBucket())
+		former.stop()
+		r.peersAway.Store(true)
+		wiped.SetVerified(former.Verified())
+		emptied.SetVerified(former.Verified())
+		b.with(func() {
+			name := former.catalogue.At(1).Name(r.Genesis.ID(), 0)
+			b.copies[name][0] = forge(t, b.copies[name][0], flipLast)
+		})
+		for _, m := range []*member{wiped, newcomer, emptied} {
+			m.run()
+		}
+		time.Sleep(time.Second)
+		if wiped.Store.OwesVolumes() {
+			t.Error("a node that has verified its archive needs more than a listing")
+		}
+		time.Sleep(settle)
+		if !newcomer.Store.OwesVolumes() || !emptied.Store.OwesVolumes() || newcomer.Verified().Volumes > 0 {
+			t.Error("a node counts a false file, or none, as held")
+		}
+		r.peersAway.Store(false)
+		time.Sleep(settle)
+		for _, m := range []*member{newcomer, emptied} {
+			if m.wantWhole(); m.Store.OwesVolumes() || m.Verified() != former.Verified() {
+				t.Errorf("a node still owes volumes, or has noted %+v", m.Verified())
 			}
 		}
 	})

@@ -49,10 +49,9 @@ func (a *Archiver) dropVolumes(ctx context.Context) {
 	}
 }
 
-// due reports whether a volume is to leave the disk. The sitting epoch stays, because its batches can be
-// listed again, and so does the one before, because a new committee fetches the last batches of that.
+// due reports whether a volume is to leave the disk.
 func (d *dropper) due(r *volume.Record) bool {
-	return r.Number+uint64(d.HotVolumes) < d.catalogue.Len() && r.LastEpoch+2 <= d.epoch
+	return r.Number+uint64(d.HotVolumes) < d.catalogue.Len() && r.Droppable(d.epoch)
 }
 
 // round takes each volume on the disk one step further.
@@ -138,6 +137,9 @@ func (d *dropper) drop(r *volume.Record) error {
 	}
 	if err := d.Store.Drop(&store.Base{Volumes: r.Number + 1, Last: wire.Clone(last), State: wire.Marshal(state)}); err != nil {
 		return err
+	}
+	if !d.Store.OwesVolumes() {
+		d.noteVerified(d.pacer.ctx, r.Number+1)
 	}
 	maps.DeleteFunc(d.states, func(f cold.File, _ *fileState) bool { return f.Volume <= r.Number })
 	d.Log.Info("dropped volumes that the archive has", "volumes", r.Number+1, "height", r.LastHeight)

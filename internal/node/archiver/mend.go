@@ -43,8 +43,8 @@ func (a *Archiver) mendVolumes(ctx context.Context) {
 // search gathers the files that reads and the scrub have missed, tries one volume by chance, and goes on with a survey.
 func (m *mender) search() error {
 	m.mu.Lock()
-	missed := slices.AppendSeq(m.scrubbed, maps.Keys(m.Reader.TakeDoubts()))
-	m.scrubbed = nil
+	missed := slices.AppendSeq(m.suspects, maps.Keys(m.Reader.TakeDoubts()))
+	m.suspects = nil
 	m.mu.Unlock()
 	for _, f := range missed {
 		m.doubt(f)
@@ -152,15 +152,20 @@ func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int
 			found = append(found, fmt.Errorf("%v: the file %v of volume %d: %w", f.Site, f.Kind, f.Volume, damage))
 		}
 		if damage != nil {
-			a.mu.Lock()
-			a.scrubbed = append(a.scrubbed, f)
-			a.mu.Unlock()
+			a.suspect(f)
 		}
 		if err := pace(bytes); err != nil {
 			return found, err
 		}
 	}
 	return found, nil
+}
+
+// suspect has the mender look at a dropped file.
+func (a *Archiver) suspect(f cold.File) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.suspects = append(a.suspects, f)
 }
 
 func (a *Archiver) scrubFile(p *pacer, f cold.File) (bytes int, damage error) {

@@ -18,15 +18,16 @@ const (
 
 // A pacer slows one loop. A busy processor or disk lengthens its stints, and so its rests.
 type pacer struct {
-	ctx  context.Context
-	woke time.Time
+	ctx     context.Context
+	woke    time.Time
+	hurried bool // it never rests
 }
 
-func newPacer(ctx context.Context) *pacer { return &pacer{ctx, time.Now()} }
+func newPacer(ctx context.Context) *pacer { return &pacer{ctx: ctx, woke: time.Now()} }
 
 // pace is called between small steps. It fails once the loop is to end.
 func (p *pacer) pace() error {
-	if worked := time.Since(p.woke); worked >= stint {
+	if worked := time.Since(p.woke); worked >= stint && !p.hurried {
 		follow.Sleep(p.ctx, min(worked, maxStint)*restFactor)
 		p.woke = time.Now()
 	}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 const volumeTrades = 6
@@ -70,6 +72,7 @@ type member struct {
 	rig  *rig
 	seat int
 	stop func()
+	mark atomic.Pointer[watermark.Verified]
 }
 
 // fill gives a new store the whole history, as node i has it.
@@ -103,7 +106,7 @@ func (r *rig) open(fsys disk.FS, i int, archives ...archive.Archive) *member {
 	m := &member{rig: r, seat: i % 4}
 	m.Archiver = New(Config{
 		Options: Options{Archives: archives, VolumeTrades: volumeTrades, HotVolumes: 1},
-		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Log: slog.New(slog.DiscardHandler),
+		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Marks: m, Log: slog.New(slog.DiscardHandler),
 	})
 	m.stop = func() { s.Close() }
 	r.t.Cleanup(func() { m.stop() })
@@ -129,6 +132,17 @@ func (r *rig) start(i int, archives ...archive.Archive) *member {
 }
 
 var errPeersAway = errors.New("no other node answers")
+
+func (m *member) Stocked() {}
+
+func (m *member) Verified() watermark.Verified {
+	return *cmp.Or(m.mark.Load(), new(watermark.Verified))
+}
+
+func (m *member) SetVerified(v watermark.Verified) error {
+	m.mark.Store(&v)
+	return nil
+}
 
 func (m *member) State() *ledger.State { return m.rig.state }
 

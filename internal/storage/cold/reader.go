@@ -305,3 +305,25 @@ func (r *Reader) Recall(ctx context.Context, number uint64) (x *volume.Index, cl
 	}
 	return x, closings, nil
 }
+
+// Table returns that of a volume's common file.
+func (r *Reader) Table(ctx context.Context, number uint64) (table []byte, err error) {
+	err = r.withFile(ctx, r.Catalogue.At(number), volume.Common, false, func(_ context.Context, f *volume.File) error {
+		table = f.Table()
+		return nil
+	})
+	return table, err
+}
+
+// Pages returns up to count pages of a volume's common file, end to end, as far as they fit in so many bytes.
+func (r *Reader) Pages(ctx context.Context, number uint64, first, count, bytes int) (data []byte, err error) {
+	err = r.withFile(ctx, r.Catalogue.At(number), volume.Common, false, func(ctx context.Context, f *volume.File) error {
+		if first >= f.Pages() {
+			return nil
+		}
+		pages, err := f.Read(ctx, first, bytes)
+		data = slices.Concat(pages[:min(count, len(pages))]...)
+		return err
+	})
+	return data, err
+}

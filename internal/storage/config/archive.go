@@ -14,6 +14,10 @@ type Archive struct {
 	VolumeTrades    int    `toml:"volume_trades,omitempty" comment:"The trades in a volume. Give every node of the ledger the same. The default is 1048576. Optional."`
 	HotVolumes      int    `toml:"hot_volumes,omitempty" comment:"The latest volumes that stay on the disk, beside those of this epoch and the last. The default is 32. Optional."`
 	DropWaitSeconds uint32 `toml:"drop_wait_seconds,omitempty" comment:"How long an archive must have had a volume before the node reads it back and drops it. The default is 300. Optional."`
+
+	// FullReplay has an empty node check every block since genesis, and believe no dealer. It is off because five quiet
+	// years take nine days of a core, by arithmetic. Turn it on for an auditor's node. See journal/archive.md.
+	FullReplay bool `toml:"full_replay,omitempty" comment:"Whether a node with no history replays all of it, and does not join from a snapshot. Optional."`
 }
 
 // The bounds of Archive's settings.

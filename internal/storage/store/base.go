@@ -102,6 +102,14 @@ func WriteBase(fsys disk.FS, dir string, b *Base) error {
 
 // loadBase takes the later of the two copies, and mends the other.
 func (s *Store) loadBase(fsys disk.FS) error {
+	if err := s.undoAdoption(fsys); err != nil {
+		return err
+	}
+	owing, err := exists(fsys, s.dir, owingFile)
+	if err != nil {
+		return err
+	}
+	s.owing.Store(owing)
 	base := new(Base)
 	var copies [2][]byte
 	var failure error

@@ -324,3 +324,58 @@ func TestNoDropTakesABatchThatMayStillBeOrdered(t *testing.T) {
 		t.Error("it dropped the sitting epoch")
 	}
 }
+
+func TestPowerIsLostAtEveryWriteOfAnAdoption(t *testing.T) {
+	t.Parallel()
+	h, mem := newArchived(t, 3, 50), disktest.NewMem()
+	base := h.base(len(h.records))
+	adopt := func(fsys disk.FS) error {
+		var records []volume.Record
+		for _, r := range h.records {
+			records = append(records, *r)
+		}
+		return Adopt(fsys, "/store", base, records, h.recall)
+	}
+	var mu sync.Mutex
+	var crashes []*disktest.Mem
+	must(t, adopt(disktest.Intercept(mem, func(_, _ string, do func() error) error {
+		mu.Lock()
+		defer mu.Unlock()
+		crashes = append(crashes, mem.Tear(50*(len(crashes)%3), uint64(len(crashes))))
+		return do()
+	})))
+	crashes = append(crashes, mem.Crash())
+	sweep(t, len(crashes), func(i int) error {
+		if err := h.finishesAdopting(crashes[i], adopt); err != nil {
+			return fmt.Errorf("crash %d of %d: %w", i, len(crashes), err)
+		}
+		return nil
+	})
+}
+
+// finishesAdopting opens a store with no archive to fall back on, and gives it the rest of the history.
+func (h *archived) finishesAdopting(fsys disk.FS, adopt func(disk.FS) error) error {
+	s, err := open(fsys, "/store", tiny)
+	if err == nil && s.Empty() {
+		if saved := make([]bool, len(h.ids)); s.OwesVolumes() || s.Saved(h.ids, saved) != nil || slices.Contains(saved, true) {
+			return errors.New("an empty store keeps a part of the snapshot")
+		}
+		if err := errors.Join(s.Close(), adopt(fsys)); err != nil {
+			return err
+		}
+		s, err = open(fsys, "/store", tiny)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if !s.OwesVolumes() || volume.ReadCatalogue(fsys, "/store").Len() != s.Base().Volumes {
+		return errors.New("it owes nothing, or lacks its catalogue")
+	}
+	for _, st := range h.steps {
+		if err := st.do(s); err != nil {
+			return err
+		}
+	}
+	return h.checkDropped(s)
+}

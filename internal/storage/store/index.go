@@ -196,11 +196,7 @@ func (x *index) doubt(cause error) error {
 
 // mark durably creates an empty file beside the index.
 func (x *index) mark(path string) error {
-	f, err := x.fs.Create(path, disk.Category)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Close(), disk.SyncDir(x.fs, x.fs.PathDir(x.dir)))
+	return markFile(x.fs, x.fs.PathDir(path), x.fs.PathBase(path))
 }
 
 // check turns any error of Pebble's into a fault. An index that cannot answer

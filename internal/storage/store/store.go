@@ -51,6 +51,7 @@ type limits struct {
 
 	volumeBytes uint32 // if not 0, it caps the history's segments
 	recall      Recall
+	adopting    bool // Adopt is the caller
 }
 
 // At the grid's peak a checkpoint comes every 10 to 16 s, which is longer than the 8 s
@@ -106,6 +107,7 @@ type Store struct {
 	unindexed bool // the index lacks the dropped volumes
 
 	base          atomic.Pointer[Base]
+	owing         atomic.Bool   // see OwesVolumes
 	firstSegment  atomic.Uint32 // those before it were dropped
 	tip           atomic.Pointer[ledger.Block]
 	damaged, torn atomic.Int64

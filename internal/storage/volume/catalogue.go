@@ -50,6 +50,10 @@ func (r *Record) Hash() digest.Hash { return digest.Of(digest.VolumeRecord, r) }
 // Trades returns how many the volume has.
 func (r *Record) Trades() uint64 { return r.EndPosition - r.FirstPosition }
 
+// Droppable reports whether a node may do without the volume while an epoch sits. That epoch stays, because its
+// batches can be listed again, and so does the one before, because a new committee fetches the last batches of that.
+func (r *Record) Droppable(sitting uint64) bool { return r.LastEpoch+2 <= sitting }
+
 // follows reports whether r comes after previous, or is the first if that is nil.
 func (r *Record) follows(previous *Record) bool {
 	if previous == nil {

@@ -118,9 +118,10 @@ type ReadFunc func(ctx context.Context, buf []byte, offset int64) error
 // A File is an open file, whose pages are checked against its table as they are read.
 // The table is as true as the caller knows Root to be. A File is safe for concurrent use.
 type File struct {
-	Root  digest.Hash
-	read  ReadFunc
-	table table
+	Root      digest.Hash
+	read      ReadFunc
+	table     table
+	pageBytes int64
 }
 
 // Open reads the table of a file of some size.
@@ -143,21 +144,40 @@ func Open(ctx context.Context, read ReadFunc, size int64) (*File, error) {
 	} else if err := read(ctx, data, size-footerBytes-length); err != nil {
 		return nil, err
 	}
-	f := &File{Root: digest.Sum(digest.VolumeTable, data), read: read}
+	f, err := parseTable(data)
+	if err != nil {
+		return nil, err
+	}
+	if f.pageBytes+length+footerBytes != size {
+		return nil, fmt.Errorf("its pages do not add up to its size: %w", ErrFalse)
+	}
+	f.read = read
+	return f, nil
+}
+
+// FromTable returns the file whose table has a known root. It cannot read pages, but can check them.
+func FromTable(data []byte, root digest.Hash) (*File, error) {
+	if digest.Sum(digest.VolumeTable, data) != root {
+		return nil, fmt.Errorf("the table: %w", ErrFalse)
+	}
+	return parseTable(data)
+}
+
+// Table returns what FromTable takes.
+func (f *File) Table() []byte { return wire.Marshal(&f.table) }
+
+func parseTable(data []byte) (*File, error) {
+	f := &File{Root: digest.Sum(digest.VolumeTable, data)}
 	if err := wire.Unmarshal(data, &f.table); err != nil {
 		return nil, fmt.Errorf("its table: %v: %w", err, ErrFalse)
 	}
-	var offset int64
 	for i := range f.table {
 		// Keys out of order would let a file pass a check in sequence, and then fail a search.
 		if f.table[i].size == 0 || i > 0 && bytes.Compare(f.table[i-1].first, f.table[i].first) >= 0 {
 			return nil, fmt.Errorf("its table is out of order: %w", ErrFalse)
 		}
-		f.table[i].offset = offset
-		offset += int64(f.table[i].size)
-	}
-	if offset+length+footerBytes != size {
-		return nil, fmt.Errorf("its pages do not add up to its size: %w", ErrFalse)
+		f.table[i].offset = f.pageBytes
+		f.pageBytes += int64(f.table[i].size)
 	}
 	return f, nil
 }
@@ -173,18 +193,36 @@ func (f *File) PageOf(key []byte) int {
 // Hash returns that of a page.
 func (f *File) Hash(page int) digest.Hash { return f.table[page].hash }
 
-// Read returns a page, and the next ones for as long as all fit in so many bytes. It makes one read.
-func (f *File) Read(ctx context.Context, page, bytes int) ([]Page, error) {
+// Span counts a page, and the next ones for as long as all fit in so many bytes.
+func (f *File) Span(page, bytes int) int {
 	end, size := page+1, f.table[page].size
 	for ; end < len(f.table) && size+f.table[end].size <= bytes; end++ {
 		size += f.table[end].size
 	}
-	data := make([]byte, size)
+	return end - page
+}
+
+// Read returns the pages that Span counts. It makes one read.
+func (f *File) Read(ctx context.Context, page, bytes int) ([]Page, error) {
+	count := f.Span(page, bytes)
+	data := make([]byte, f.size(page, count))
 	if err := f.read(ctx, data, f.table[page].offset); err != nil {
 		return nil, err
 	}
-	var pages []Page
-	for i, ref := range f.table[page:end] {
+	return f.Check(page, count, data)
+}
+
+func (f *File) size(page, count int) int {
+	last := &f.table[page+count-1]
+	return int(last.offset-f.table[page].offset) + last.size
+}
+
+// Check divides data into so many pages from one on, and fails with ErrFalse unless it is exactly those.
+func (f *File) Check(page, count int, data []byte) (pages []Page, _ error) {
+	if len(data) != f.size(page, count) {
+		return nil, fmt.Errorf("page %d: %w", page, ErrFalse)
+	}
+	for i, ref := range f.table[page : page+count] {
 		if digest.Sum(digest.VolumePage, data[:ref.size]) != ref.hash {
 			return nil, fmt.Errorf("page %d: %w", page+i, ErrFalse)
 		}

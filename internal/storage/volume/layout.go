@@ -135,24 +135,35 @@ type Ordered struct {
 	Counted batch.Bitmap
 }
 
-// ReadIndex reads the last sections of a common file, whose Root must be r's. They are about 27 bytes a trade.
+// FirstOfIndex returns the page of a common file on which its index begins. That takes about 27 bytes a trade.
+func (f *File) FirstOfIndex() int { return f.PageOf([]byte{closingSection}) }
+
+// NewIndex returns an empty one for a volume.
+func NewIndex(r *Record) *Index { return &Index{Trades: make([]Trade, 0, r.Trades())} }
+
+// Add takes in the next page of the volume's common file, which must be true.
+func (x *Index) Add(r *Record, page Page) {
+	for key, value := range page.All() {
+		switch key[0] {
+		case closingSection:
+			x.Closings = append(x.Closings, binary.BigEndian.Uint64(value))
+		case orderedSection:
+			x.Batches = append(x.Batches, Ordered{batch.ID(key[1:]), binary.BigEndian.Uint64(value), bytes.Clone(value[8:])})
+		case tradeSection:
+			x.Trades = append(x.Trades, Trade{share.ID(key[1:]), r.FirstPosition + uint64(binary.BigEndian.Uint32(value))})
+		}
+	}
+}
+
+// ReadIndex reads the index of a common file, whose Root must be r's.
 func ReadIndex(ctx context.Context, r *Record, common *File) (*Index, error) {
-	x, cursor := &Index{Trades: make([]Trade, 0, r.Trades())}, common.Cursor()
-	for at := common.PageOf([]byte{closingSection}); at < common.Pages(); at++ {
+	x, cursor := NewIndex(r), common.Cursor()
+	for at := common.FirstOfIndex(); at < common.Pages(); at++ {
 		page, err := cursor.Page(ctx, at)
 		if err != nil {
 			return nil, err
 		}
-		for key, value := range page.All() {
-			switch key[0] {
-			case closingSection:
-				x.Closings = append(x.Closings, binary.BigEndian.Uint64(value))
-			case orderedSection:
-				x.Batches = append(x.Batches, Ordered{batch.ID(key[1:]), binary.BigEndian.Uint64(value), bytes.Clone(value[8:])})
-			case tradeSection:
-				x.Trades = append(x.Trades, Trade{share.ID(key[1:]), r.FirstPosition + uint64(binary.BigEndian.Uint32(value))})
-			}
-		}
+		x.Add(r, page)
 	}
 	return x, nil
 }
