@@ -47,6 +47,27 @@ needs a new method, and both nodes to have the same `volume_trades`.
 
 **`fewest_seats` is a sample.** No node sees another operator's archive, and a count that dealers report could be a lie. A dealer asks all seats for one old column, and checks what comes.
 
+## Joining from a snapshot
+
+A replay of five quiet years takes nine days of a core, by arithmetic. So an empty node begins at a volume's end.
+
+**Dealers compute a snapshot when they are asked,** from the epoch's snapshot and the blocks with notes, and keep the last eight. The plan had every node write one at each volume's
+end. That is 150 KB every 52 s on 600 disks for an event that is rare.
+
+**The offer is the latest volume before the previous epoch,** and not the dealer's own base, which depends on its settings and its archive's health. The joined node is then like any other that has dropped
+all it may, and no rule needs a second case.
+
+**The batches' first heights are fetched too,** so requests for old manifests and columns need no height, and no format changed. They cost 0.3 bytes a trade at the peak, and 13 when quiet.
+
+**A closing block's header comes from the volume,** and only its seal from a node. Checking the seals alone would have saved a page for each epoch, but a thief of an old committee's keys could then plant another header.
+
+**A join does not resume.** The base is written first, since the store's ordinary rebuild of an index does the work, and a file marks the store as unfinished. A start that finds that discards
+everything. Resuming would need the node's own archive, which a new operator does not have, or the dealers again.
+
+**A quorum need not attest the tip** if the node's watermark is no later. With 42 dealers wiped at once no quorum can, and all 42 would replay.
+
+**A new node cannot borrow a sibling's mark.** The plan allowed that. Copying `KEY.mark.volumes` within a pool has that effect, but nothing tests it or tells operators to.
+
 ## Figures
 
 Generated history: real blocks for 64 seats and 2 KB trades, repeated with new IDs, in volumes of 3,996 trades, with an epoch every ten volumes. One run, since sizes do not vary.
@@ -64,4 +85,5 @@ The archives' sum is the files' sizes times ten for the common file and the seal
 
 - Nothing of the sitting or the previous epoch is dropped, so a round of a year bounds nothing.
 - The IDs of all trades stay in the index. Dropping them needs dealers to refuse old births, which changes what members see.
+- A joining node fetches every ID, so the time to join still grows with the trades.
 - The catalogue is in memory, at 150 bytes a volume: 90 MB for a year at the peak.

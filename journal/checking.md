@@ -407,7 +407,7 @@ verified block (`TestStandbysConfirmARevocation`).
 | P46 | A statement is exact, adds up to zero, and is whole or fails. No trade stops the office, and no crash changes its tables. Strangers' connections keep no member out. | `TestStatementsAndCorrectionsAgreeWithTheRules`, `TestAStatementWithAWrittenOffTradeIsIncomplete`, `TestNoTradeStopsTheOffice`, `TestKilledAtRandomTheOfficeEndsWithTheTablesOfAFreshRun`, `TestSilentStrangersKeepNoMemberOutOfTheOffice` |
 | P47 | The office shows a member only its own trades and sums, unless its grants cover the whole ledger. It cannot forge an entry of an inbox, but [can leave one out](../docs/billing.md#what-the-office-is-trusted-for). | `TestAnInboxHasExactlyTheMembersTrades`, `TestAnOfficeRefusesBadRequests`, `TestAnOfficeCannotForgeAnInbox`, and the transcripts `office.txt` and `partial-statement.txt` |
 | P48 | A receipt proves one body, and only the one that settlement gets. Offline, the limit of P1 applies. | `TestAReceiptProvesOnlyTheBodyThatSettlementGets`, `TestOldVotingKeysForgeNoDisclosureForAnAgent` |
-| P55 | A node drops history only after reading it back from each of its archives. No crash loses any, and nor does a bad node that shares its bucket. A lost archive refills while 22 other seats have theirs. | `TestPowerIsLostAtEveryWriteOfADrop`, `TestPowerIsLostAtEveryWriteOfTheNodeAndItsFolder`, `TestNothingIsDroppedWhileAnArchiveFails`, `TestABadSiblingCanNeitherForestallNorOverwrite`, `TestANodesKeyDestroysNothing`, `TestAnEmptiedBucketRefillsFromTheOtherSeats`, `TestHistoryOfFormatVersion1MovesToAnArchive`. The lab reads from the archives every column that a dealer acknowledged and dropped |
+| P55 | A node drops history only after reading it back from each of its archives. No crash loses any, and nor does a bad node that shares its bucket. A lost archive refills while 22 other seats have theirs. | `TestPowerIsLostAtEveryWriteOfADrop`, `TestPowerIsLostAtEveryWriteOfTheNodeAndItsFolder`, `TestNothingIsDroppedWhileAnArchiveFails`, `TestABadSiblingCanNeitherForestallNorOverwrite`, `TestANodesKeyDestroysNothing`, `TestAnEmptiedBucketRefillsFromTheOtherSeats`, `TestHistoryOfFormatVersion1MovesToAnArchive`, `TestAJoinedDealerDoesNotVoteUntilItsArchiveHasItsColumns`. The lab reads from the archives every column that a dealer acknowledged and dropped |
 | P56 | An archive that is down, slow, full or lying makes old reads slow or `unavailable`. It never causes `unknown_id`, a wrong answer or a disclosure, and holds up no save, handover or recent read. | `TestForgedPagesAreNeverServed`, `TestAStoreWithoutItsOldIDsDeniesNoTrade`, `TestSavingAndHandoversGoOnWhileEveryBucketHangs`, `TestReadsThatWaitForArchivesHoldUpNoRecentOne`, `TestAForgedArchiveOpensNoTradeToAStranger` |
 | P57 | After the authority is replaced, its old rosters and anchors stay valid. Retired keys order no decree, and pass off no new roster or anchor to anyone who knows the next committee. | `TestRetiredKeysOrderNoDecree`, `TestRetiredKeysSignNoNewAnchor`, `TestRetiredKeysOfTheAuthorityMisleadNoMember`, `TestRetiredKeysOfTheAuthorityMisleadNoTypeScriptMember`, `TestOldRostersStayValidButNoneCanBeRewritten`, `TestAGatewayObeysNoRetiredKey`, and the transcript `replaced-authority.txt` |
 | P58 | Nodes join, move and retire while trades are saved. No such change bears on an open draw, puts an operator in a third of the pools, or empties one. An added node is drawn only once it holds its seat's columns. | `TestNoChangeOfPoolsBearsOnAnOpenDraw`, `TestChangesOfPoolsThatAreRefused`, `TestANewNodeIsDrawnOnlyOnceItHoldsItsColumns`, `TestNewcomersTakeOverEveryPool`, `TestEveryDealerMoves`, and the transcript `changed-nodes.txt` |

@@ -121,6 +121,9 @@ func TestAWipedDealerJoinsFromASnapshotBesideALiar(t *testing.T) {
 	r.start(p)
 	r.untilItVotes(p)
 
+	r.save(1) // a wiped dealer abstains for two blocks
+	r.save(1)
+
 	// Without the liar, no block is sealed and no handover closes unless the node takes part.
 	r.stop(r.Nodes()[1])
 	r.save(1)

@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -30,10 +31,12 @@ func TestHistoryOfFormatVersion1MovesToAnArchive(t *testing.T) {
 			awaitDrop(t, history, 11)
 		}
 
-		// One node comes back with no index, and one with nothing.
+		// One node comes back with no index. Two have nothing, of which one joins from a snapshot and one replays.
 		run(t, "sealed", "dev", "down", "--dir", "run")
 		check(t, os.RemoveAll(filepath.Join(histories[0], "index")))
-		check(t, os.RemoveAll(histories[1]))
+		check(t, errors.Join(os.RemoveAll(histories[1]), os.RemoveAll(histories[2])))
+		const replaying = "run/processes/n1/config.toml"
+		check(t, os.WriteFile(replaying, []byte("full_replay = true\n"+file(t, replaying)), 0o600))
 		run(t, "sealed", "dev", "start", "--dir", "run")
 
 		rebuildEach(t, trades)
@@ -41,7 +44,11 @@ func TestHistoryOfFormatVersion1MovesToAnArchive(t *testing.T) {
 		checkRefusals(t, trades)
 		resumeSettlements(t, trades)
 		awaitDrop(t, histories[1], 11)
+		awaitDrop(t, histories[2], 11)
 		auditEachNode(t)
+		if strings.Contains(file(t, "run/processes/n1/log"), "joining from a snapshot") {
+			t.Error("a node that was to replay took a snapshot")
+		}
 
 		// With the archives away, an old trade is unavailable, and new ones are saved and read.
 		run(t, "sealed", "dev", "down", "--dir", "run")
