@@ -19,7 +19,7 @@ var quarry = []bug{
 	}, []string{"fork"}},
 
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
-		{"internal/node/columns.go", "due == 0 || !bf.store.MissingUpTo(due)", "true"},
+		{"internal/node/columns.go", "due == 0 || !bf.missingUpTo(due)", "true"},
 	}, []string{"settlement", "columns", "read"}},
 
 	// The next three are the halts of journal/stalls.md.
