@@ -26,4 +26,4 @@ In the fourth, an honest turn takes 330 ms and follows a quick one. To all but i
 
 **Cost.** A liar's turn is longer where dealers store blocks slowly, up to 2 s.
 
-**Attempts to break it.** None by another tester. A locker that does not say that it has left gets its whole wait, as `hide` does.
+**Attempts to break it.** An independent tester had liars flap their links, and found [bug 215](215-liars-that-pass-for-dead.md). The cost above was read, and not measured. A locker that does not say that it has left gets its whole wait, as `hide` does.

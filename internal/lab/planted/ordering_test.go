@@ -46,6 +46,7 @@ var orderingFlaws = []flaw{
 	{"the dead are taken for quick", []edit{{patienceGo, "return a.Absent &^ p.indulged", "return 0"}}, "protocol/ibft.TestWaitsFollowASlowDealerAsSoonAsTheDeadMakeItNeeded"},
 	{"each liar that comes back is indulged", []edit{{patienceGo, "a.Absent &^ p.indulged", "a.Absent"}}, "protocol/ibft.TestOnlyTwoLiarsGainByComingAndGoing"},
 	{"the absent are never taken for honest", []edit{{patienceGo, "min(needed, trustingWait)", "needed"}}, "protocol/ibft.TestLiarsCannotDoubleTheirTurnsInAPartition"},
+	{"a seat that comes and goes passes for dead", []edit{{ibftDir + "rounds.go", "s.fickle |= s.gone & only(seat)", ""}}, "protocol/ibft.TestLiarsThatFlapTheirLinksGrowNoWait"},
 	{"a seat's return curbs nothing", []edit{{ibftDir + "rounds.go", "s.returned.Add(seat)", ""}}, "protocol/ibft.TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars"},
 	{"a seat's return curbs every long turn", []edit{{patienceGo, "p.returned |= a.Returned", ""}}, "protocol/ibft.TestEachSeatsReturnCurbsOneLongTurn"},
 

@@ -22,6 +22,8 @@ const (
 	idleEvery = time.Second
 	// longSilence is when a seat is taken to have been cut off. While turns time out, every seat speaks to all in each.
 	longSilence = time.Minute
+	// fickleSilence is when a seat that has gone and come back before is taken to be absent. It is about a lap.
+	fickleSilence = 10 * time.Second
 )
 
 // pace is what a dealer knows of everyone's rounds at one height.
@@ -62,6 +64,8 @@ type schedule struct {
 
 	heardAt  [quorum.MaxSeats]Time
 	returned quorum.Seats // from a long silence, since the last attempt
+	gone     quorum.Seats // had spoken, and then had no link as a round began
+	fickle   quorum.Seats // have spoken again since
 
 	writing, storing stopwatch // the dealer's record; a block
 
@@ -80,11 +84,7 @@ func (m *Machine) startClock(at Time) {
 	m.active = true
 	if !m.running {
 		m.running, m.start, m.joinedAt, m.again, s.spokeAt = true, at, m.now, turn < s.begun, at
-		for seat := range int(m.n) {
-			if !m.present(seat) {
-				m.absent.Add(seat)
-			}
-		}
+		m.noteAbsent()
 		if m.again {
 			m.start, m.againAt = s.begunAt, m.now
 		}
@@ -92,6 +92,21 @@ func (m *Machine) startClock(at Time) {
 	if !m.again {
 		m.start = min(m.start, at)
 		s.open, s.begun, s.begunAt = turn, turn+1, m.start
+	}
+}
+
+// noteAbsent believes each seat's absence at once, but only once. Liars could otherwise
+// pass for dead whenever a round begins, and still make honest turns look slow.
+func (m *Machine) noteAbsent() {
+	s := &m.schedule
+	for seat := range int(m.n) {
+		if m.present(seat) || s.fickle.Has(seat) && m.now-s.heardAt[seat] < fickleSilence {
+			continue
+		}
+		m.absent.Add(seat)
+		if s.heardAt[seat] > 0 && !m.cfg.Env.Up(seat) {
+			s.gone.Add(seat)
+		}
 	}
 }
 
@@ -115,6 +130,7 @@ func (m *Machine) hearFrom(seat int) {
 		s.returned.Add(seat)
 	}
 	s.heardAt[seat] = m.now
+	s.fickle |= s.gone & only(seat)
 	s.silent.Remove(seat)
 }
 
