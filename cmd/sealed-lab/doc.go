@@ -1,6 +1,9 @@
+// Sealed-lab puts a cluster under load, checks what its clients got, and
+// reports the figures.
+//
 // # Running
 //
-// It exits with 1 on a violation, an unmet expect or a fault that did not take effect. --json prints the whole
+// A run exits with 1 on a violation, an unmet expect or a fault that did not take effect. --json prints the whole
 // report. --scale multiplies rates and nothing else. --safety-only waives p99_ms and settlement_lag_ms, and lets
 // twins and a spoiler tell no lie if a fellow victim did, since on a crowded machine they may be too slow to get
 // their turn. Every other liar must lie. Violations, saved_fraction and all other faults count as before. To look

@@ -19,7 +19,7 @@ func (n sheddingDealers) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	return n.fakeDealers.Call(ctx, to, m, request)
 }
 
-// docs/spec/gateway.md says that overloaded means "The trade was not sent on".
+// docs/spec/gateway.md says that overloaded means "This call did not send the trade on".
 func TestASavedTradeIsNotAnsweredAsOverloaded(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		s := r.split(r.draft(0))

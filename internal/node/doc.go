@@ -1,9 +1,19 @@
-// Package node runs one ledger node.
+// Package node runs one ledger node. It is the driver that connects the pure
+// protocol packages to a disk, a network and a clock. Its state is divided among the types of parts.go.
+//
+// Every node keeps the one order (history.go), fetches the blocks (catchup.go,
+// lookout.go, pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
+// damaged (damage.go, lost.go, watermark.go), and serves them to others (serve.go). It gets its keys
+// from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
+// in which it acknowledges batches (deliver.go, spares.go), votes (vote.go,
+// ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
+// With an archive it drops old history (archive.go), and serves that from there (past.go). It may then begin at a snapshot (joining.go).
+// When its disk is nearly full it gives up all but following the order and answering (room.go),
+// and on a full disk it does those in memory (readonly.go).
 //
 // # Fetching spares
 //
-// This is policy, apart from the last paragraph. What a gateway puts in a cover depends on how many seats have not
-// signed:
+// What a gateway puts in a cover depends on how many seats have not signed:
 //
 //   - Up to ⌊(3f + 1)/4⌋, and under f: 16 of 64. The gateway sends: Each of their columns to a relay, and then to a
 //     second, up to t in all. Relays are the first signers that get deliveries. Each dealer fetches: Each of those
@@ -28,20 +38,18 @@
 //
 // # Accusations
 //
-// A dealer hears each node once a minute.
+// A dealer hears accusations against gateways from each node once a minute.
 //
 // # Manifests for a vote
 //
-// # Manifests
-//
 // To check or commit a block, a dealer needs the manifests of its batches. For one that it lacks it asks the
 // round's proposer, which holds them all if it is honest. It goes on to the other dealers in a random order, and
-// then to the standbys (fetching). The second node is asked after 40 ms, each later wait is half as long again, and
+// then to the standbys. The second node is asked after 40 ms, each later wait is half as long again, and
 // a node that refuses is replaced at once. The check has no deadline but the round's.
 //
 // # Inside a node
 //
-// A node is made of nine parts (node/parts.go). Each owns its state and holds only parts above it in this table.
+// A node is made of nine parts (node/parts.go). Each owns its state and holds only parts above it in this list.
 // The one way back is a term, which rotation lists and which holds its dealer.
 //
 //   - process: The config, the tasks, the metrics and the room on the disk.
@@ -58,7 +66,8 @@
 // Everything else follows it.
 //
 //   - One way in. A block reaches the disk through extend, whether the node voted for it, fetched it, or was
-//     offered it by a gateway. Fetched blocks share a sync. The engine keeps no history of its own.
+//     offered it by a gateway. Fetched blocks share a sync. The engine keeps no history of its own. Only a
+//     node that joins from a snapshot starts from a state that it has not computed (node/join).
 //
 //   - One way to catch up. pull asks some node for what follows the tip. A standby does that all the time, a dealer
 //     when it has a hint that it is behind, and a node with an old, empty or damaged disk until a quorum of dealers
@@ -67,11 +76,11 @@
 //     which restart together do not wait on each other. node/catchup decides all this.
 //
 //   - One fetcher. Every request for blocks, manifests and columns goes through fetch, which keeps one window of
-//     bytes in flight and gives each peer a share of it (rules).
+//     bytes in flight and gives each peer a share of it (package fetch).
 //
 //   - Damage does not roll the ledger back. A node whose log, signing record or watermark shows a later block than
 //     its tip neither votes nor answers, and others do not count its height. It fetches the missing block and
-//     resumes from its own log (node/damage.go, node/recovery; docs/internals/recovery.md).
+//     resumes from its own log (node/damage.go, node/recovery).
 //
 //   - Not every dealer unseals every batch. The gateway holds 18 to 20 seats in reserve, and sends them only their
 //     columns. They get their shares too if the others fall short of a quorum (gateway/pipeline/reserve.go). They
@@ -104,11 +113,15 @@
 //     So a node stops taking trades before its disk is full, and on a full one it starts read-only. Bad input never
 //     does: it is refused, and its sender is named in the log and in sealed_node_refused_total.
 //
+// # The data folder
+//
 //   - owner. Holds: The ledger and the node that the directory belongs to, written by the first start that is not
 //     refused. If it is lost: Written again, unless the secrets are another's.
 //
 //   - history/. Holds: Blocks, manifests and the seat's columns in append-only segments, an index, and the batches
 //     that wait to be ordered. If it is lost: Only the damaged records are fetched again. Nothing is set aside.
+//     With an archive it also has the catalogue of volumes and the state after the last dropped one
+//     (docs/spec/archive.md).
 //
 //   - scrub. Holds: How far the scrub has come. If it is lost: A new pass begins.
 //

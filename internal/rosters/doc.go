@@ -1,5 +1,8 @@
 // Package rosters moves rosters between the authority, gateways and members, as docs/spec/members.md describes.
 //
+// A roster travels as its head, which the authority has endorsed, and the pieces of its log, which the head proves.
+// Whoever has an earlier roster needs only the end of the log. No request names a member.
+//
 // # Downloading
 //
 // A member asks for the head with the size of its own log, and gets the events beyond that too if they fit in a

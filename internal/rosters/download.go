@@ -1,7 +1,3 @@
-// Package rosters moves rosters between the authority, gateways and members, as docs/spec/members.md describes.
-//
-// A roster travels as its head, which the authority has endorsed, and the pieces of its log, which the head proves.
-// Whoever has an earlier roster needs only the end of the log. No request names a member.
 package rosters
 
 import (

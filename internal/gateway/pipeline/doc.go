@@ -1,5 +1,10 @@
-// Package pipeline is a gateway's side of saving trades in one epoch, as a state machine with no socket, clock or
-// goroutine.
+// Package pipeline is a gateway's side of saving trades in one epoch, as a state
+// machine with no socket, clock or goroutine.
+//
+// A trade waits in a queue until the next beat, when it is cut into a batch. The driver
+// builds the batch, has the dealers sign for their columns, delivers it, and reports each
+// dealer's answer. Acks become certificates, which are offered again and again until a block orders them.
+// Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
 //
 // # The beat
 //

@@ -1,6 +1,3 @@
-// Package check holds the record of a run against the promises: the clients'
-// history (check.go), the nodes' logs (order.go), the signatures (quorum.go), fresh
-// reads (reread.go) and the dealers' disks (disks.go).
 package check
 
 import (

@@ -1,6 +1,10 @@
+// Package check holds the record of a run against the promises: the clients'
+// history (check.go), the nodes' logs (order.go), the signatures (quorum.go), fresh
+// reads (reread.go) and the dealers' disks (disks.go).
+//
 // # Records and taps
 //
-// docs/promises.md gives the check for each promise, and what it cannot show. The report's checked says how many
+// journal/checking.md gives the check for each promise, and what it cannot show. The report's checked says how many
 // items each looked at. A check that did not run is absent, and not_checked says which lacked their evidence. All
 // but a look-up for one trade in 100 come after the load.
 //

@@ -1,4 +1,9 @@
-// Package fault brings a workload's faults upon a cluster, and verifies that each took effect.
+// Package fault brings a workload's faults upon a cluster, and verifies that each
+// took effect.
+//
+// On many machines each runs a Director for its own processes. They need not
+// talk: victims follow from the seed and the ledger, and [Merge] fails a fault
+// on which they disagreed.
 //
 // # Kinds of fault, and their victims
 //

@@ -1,9 +1,3 @@
-// Package fault brings a workload's faults upon a cluster, and verifies that each
-// took effect.
-//
-// On many machines each runs a Director for its own processes. They need not
-// talk: victims follow from the seed and the ledger, and [Merge] fails a fault
-// on which they disagreed.
 package fault
 
 import (

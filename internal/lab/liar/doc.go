@@ -1,5 +1,8 @@
 // Package liar turns a running node or gateway into a dishonest one.
 //
+// A liar stands between the honest code and the network, and holds the process's
+// keys. Each kind is a small type that overrides what it needs of [honest].
+//
 // # The liars
 //
 // Liars are dealt out in turn, among those that will have occasion to lie, or liar names one. They keep lying

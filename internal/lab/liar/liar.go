@@ -1,7 +1,3 @@
-// Package liar turns a running node or gateway into a dishonest one.
-//
-// A liar stands between the honest code and the network, and holds the process's
-// keys. Each kind is a small type that overrides what it needs of [honest].
 package liar
 
 import (

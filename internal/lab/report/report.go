@@ -1,4 +1,3 @@
-// Package report turns the record of a run into its figures.
 package report
 
 import (

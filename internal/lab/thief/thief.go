@@ -1,15 +1,3 @@
-// Package thief plays a moving attacker, and the operators who answer its alarms.
-//
-// The thief copies nodes and leaves, and never alters one. In every committee it copies as
-// many dealers as bring it to the f seats that the threat model tolerates, other seats each
-// time, and with them the standbys of their pools. Before each draw it uses its copies:
-//
-//   - It takes over half of the pools that it has just copied, so it is certain to be dealt
-//     their seats. Those nodes raise alarms, and their operators reset them. The authority then calls a draw, which evicts the thief.
-//   - It tries the same with every copy from the round before. Those count in no committee, so
-//     if the ledger takes one, the thief holds more than f seats and can open the vault.
-//
-// The thief judges nothing. Package secrecy pools what it got.
 package thief
 
 import (

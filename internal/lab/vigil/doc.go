@@ -1,5 +1,11 @@
 // Package vigil times how long a node's disk keeps the secrets of an epoch that is over.
 //
+// A vigil looks at the live disk five times a second, and appends what it saw to a
+// journal. It runs in the node's process but asks the node nothing. So it is awake
+// exactly when the node is, through any crash, pause or loss of power, and needs
+// nobody to start it again. Its clock is the time for which the process has run,
+// which no setting of the date can move.
+//
 // # Erasure
 //
 // A tapped node keeps a vigil: five times a second it reads its own live folder, and appends a line to

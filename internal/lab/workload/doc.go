@@ -1,5 +1,5 @@
-// Package workload reads the files that describe a run of the lab, and turns one into a seeded schedule of trades
-// and reads.
+// Package workload reads the files that describe a run of the lab, and turns
+// one into a seeded schedule of trades and reads.
 //
 // # The fields of a workload
 //

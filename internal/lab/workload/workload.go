@@ -1,5 +1,3 @@
-// Package workload reads the files that describe a run of the lab, and turns
-// one into a seeded schedule of trades and reads.
 package workload
 
 import (

@@ -1,23 +1,3 @@
-// Package fetch gets bulk data from peers that may stall or lie, over a link of unknown speed.
-// A process has one [Fetcher], so that all its requests share one window of bytes in flight.
-//
-// The caller describes a piece that proves itself as a [Want]: a run of blocks, a manifest or a
-// column. The [Scheduler] decides whom to ask and when. It has no clock, socket or goroutine,
-// and draws its randomness from the caller's source. Its rules are these:
-//
-//   - A request starts only while the window has room. The window grows with verified bytes,
-//     and shrinks when replies queue (window.go).
-//   - Each peer has a share of the window, which it earns by answering in time (peer.go).
-//   - A priority decides which want gets the next room, and never how much room there is.
-//   - A late request leaves the window, and another peer is asked in its place. It is not
-//     cancelled, because its bytes would cross the link anyway and may still be of use.
-//   - A preferred peer is waited for only while that gains more than doing without it (bypass.go).
-//   - A link that over f dealers show to be long is allowed its round trips (far.go).
-//   - A search asks each source once, draws the next at random, and has no deadline. So liars
-//     can neither place themselves first nor make it start again. A persistent search also goes back
-//     to the sources that failed it, but only while it waits for others.
-//
-// docs/spec/fetching.md has the argument, and doc.go what liars can still do.
 package fetch
 
 import (

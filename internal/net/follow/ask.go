@@ -1,5 +1,3 @@
-// Package follow gets the order from nodes, none of which it trusts. A dead,
-// slow or lying node costs a little time, and another is asked.
 package follow
 
 import (

@@ -1,3 +1,6 @@
+// Package follow gets the order from nodes, none of which it trusts. A dead,
+// slow or lying node costs a little time, and another is asked.
+//
 // # Finding the tip
 //
 // A gateway or a tool that starts from genesis sends a challenge and the latest epoch that it knows to that epoch's

@@ -1,3 +1,42 @@
+// Package catchup decides whom a node pulls blocks from, and when it may answer
+// and vote. It has no clock, socket or goroutine: a driver calls [Planner.Step],
+// makes the calls that it returns, and reports how each one ended.
+//
+// A standby, a dealer that fell behind, and a node with an old or empty disk all
+// get blocks by a [Pull]. They differ only in which rule asks for one:
+//
+//   - The survey asks every dealer for its height, once. The node may vote when a
+//     quorum, itself included, has told it a height that it has since reached.
+//   - The chase pulls bare blocks from a node that claims to be ahead, and if the reply is full,
+//     several ranges at once from any dealers (ranges.go). Their manifests are fetched by hash,
+//     unless the node is far behind and they are small. The ranges reach at least as far as over f dealers have said.
+//   - The watch has a node that does not vote follow the tip, with manifests and columns. On a long link, two full
+//     replies in a row start the ranges.
+//   - The relay has a standby watch a pool mate in place of its dealer, and pass over a slow one (relay.go).
+//   - The audit asks a second opinion, and shuns a source that holds blocks back.
+//
+// On a long link a node also connects to its sources ahead of need.
+//
+// A [Lookout] finds a later committee when the dealers that the node knows are of no help.
+//
+// The rules say when to pull, and who may be asked. Package fetch chooses among those,
+// sets the size of a reply, and replaces a source that is late.
+//
+// A claim counts towards the survey's quorum only under the seat's voting key. Under any
+// other key it is a reason to pull and no more: a node that is far behind knows no key
+// that its peers still hold, and a dealer that has seen its epoch close has erased its own.
+//
+// Take a block that the node's committee sealed before the node started. A quorum
+// voted for it, and so held the block before. Any two quorums share a sound dealer,
+// one that does not lie, and the survey waits for that dealer's height. So the node
+// votes at that block or later. A node that has lost blocks knows so by its watermark:
+// it does not count itself, and the driver reports no height for it. So damage on
+// every dealer delays the survey, but does not roll the ledger back.
+//
+// The argument covers one committee. If a node catches up with dealers that are
+// all a block short of closing their epoch, it then follows later epochs as any
+// dealer that fell behind does. Its votes there rest on its record of them.
+//
 // # Blocks, manifests and columns
 //
 // A search for a column, for a damaged block or for a sealed block's manifest has a last resort, once it has asked

@@ -1,7 +1,3 @@
-// Package consensus drives the state machine of package ibft with a clock, a disk, links and a ledger.
-//
-// One goroutine steps the machine, one writes the signing record and one calls the [App], so neither a slow disk
-// nor a slow check keeps the dealer from hearing the others. docs/spec/ordering.md has the protocol.
 package consensus
 
 import (

@@ -1,6 +1,11 @@
+// Package consensus drives the state machine of package ibft with a clock, a disk, links and a ledger.
+//
+// One goroutine steps the machine, one writes the signing record and one calls the [App], so neither a slow disk
+// nor a slow check keeps the dealer from hearing the others. docs/spec/ordering.md has the protocol.
+//
 // # Fetching a block
 //
-// So a block takes five messages for each seat. A block travels unasked only in its proposal. A dealer that lacks
+// A block takes five messages for each seat. A block travels unasked only in its proposal. A dealer that lacks
 // the block of a seal or of a lock asks two of its signers at a time, beginning with those that delivered soonest
 // before. For a lock, one of the two is instead a seat that has reported a lock which is late enough, and it is
 // asked for that lock's block. After a restart, no other seat need have one.

@@ -1,5 +1,6 @@
-// Package recovery rebuilds what a node needs from a history that may be damaged: the ledger's state, and the
-// blocks that its disk can no longer read.
+// Package recovery rebuilds what a node needs from a history that may be damaged:
+// the ledger's state, and the blocks that its disk can no longer read. It never
+// removes anything, and it stops at a hole instead of guessing what was there.
 //
 // # Starting
 //

@@ -1,3 +1,10 @@
+// Package console shows a ledger's health in a browser. It asks nodes and
+// gateways only what any stranger may, and serves one page to this machine.
+//
+// The height, the committees, the registry and receipts are proven, and the page says
+// when it is unknown whether they are recent. A handover's progress is what more
+// dealers say than may be faulty. The rest is each process's own word.
+//
 // # The panels, and on whose word
 //
 //   - Heading. Shows: The round, the height and the number of trades. It says "State unknown" if 43 dealers have

@@ -1,5 +1,9 @@
-// Package mend rebuilds blocks and manifests that are damaged on every node, from copies that are damaged in
-// different places.
+// Package mend rebuilds blocks and manifests that are damaged on every node, from copies that are
+// damaged in different places. Running nodes cannot do that, since they exchange only whole records.
+//
+// It finds what is left of a record in each log (copies.go), guesses at the bytes on which the copies
+// differ (vote.go), and keeps a guess only if a seal proves it (rebuild.go). So the copies need not be
+// trusted: false ones can make it fail, and cannot make it write anything false.
 //
 // # Mending from damaged copies
 //

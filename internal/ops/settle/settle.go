@@ -1,9 +1,3 @@
-// Package settle writes rebuilt trades and their verdicts one to a line, as JSON or CSV.
-//
-// A file of such lines is its own bookmark: its last whole line says where to go
-// on, and each line counts the trades so far, which shows the positions that were left
-// out. So there is no second file to fall out of step with it in a crash. Each line
-// ends in a checksum of the rest of the line.
 package settle
 
 import (

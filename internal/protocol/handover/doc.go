@@ -46,6 +46,7 @@
 //
 // # When a dealer says enough
 //
+// A dealer says "enough" 7 s after it saw a quorum's offers, unless a winner that it heard in that time has yet to offer.
 // It hears a winner while a rekey of that winner waits on its agenda. It stops waiting for a winner that has had
 // none waiting for 2 s, or that shows a third: an honest winner has at most one rekey ahead of its offer.
 //

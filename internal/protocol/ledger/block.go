@@ -1,12 +1,3 @@
-// Package ledger is the one order: blocks, the state that they build, and the
-// receipts that prove a trade's place. It does no I/O.
-//
-// A block lists certified batches, and for each the trades that count: those
-// that a quorum of dealers holds and that have no position yet. They take the
-// next positions in turn. Blocks also carry notes, which are the messages of a
-// handover and the authority's decrees. One block closes each epoch and names
-// the next committee, so a verifier that starts from genesis always knows whose
-// signatures to ask for.
 package ledger
 
 import (

@@ -1,5 +1,16 @@
+// Package ledger is the one order: blocks, the state that they build, and the
+// receipts that prove a trade's place. It does no I/O.
+//
+// A block lists certified batches, and for each the trades that count: those
+// that a quorum of dealers holds and that have no position yet. They take the
+// next positions in turn. Blocks also carry notes, which are the messages of a
+// handover and the authority's decrees. One block closes each epoch and names
+// the next committee, so a verifier that starts from genesis always knows whose
+// signatures to ask for.
+//
 // # Clocks and the time of a block
 //
+// A voter doubts a block that is dated over 10 s ahead, until more than half of the seats have prepared it with no doubt.
 // So of 64 dealers, 10 honest ones with slow clocks stop nothing, and 21 liars need 12 honest ones with fast clocks
 // to date a block ahead. With 4 seats a majority is a quorum, and no slow clock is allowed for. For a ledger that
 // wrong clocks have dated ahead, each dealer keeps two slow clocks: its own date runs at half speed, and its limit

@@ -1,5 +1,15 @@
 // Package ratchet makes an old copy of a node's key worthless.
 //
+// A node's ID is its first key. In each round the node replaces its key by a [Note]
+// that the ledger orders, and erases the old one. A thief with an unused copy is then
+// refused. A thief who uses a copy first locks the true node out, which the node sees on
+// the ledger and reports, and the operator's offline key resets it. The idea is that of
+// Canetti, Halevi and Herzberg, "Maintaining authenticated communication in the presence
+// of break-ins", 1997, with the ledger as its broadcast channel.
+//
+// A [Table] is the ledger's side, and a [File] is the node's. Neither touches a disk, a
+// socket or a clock. docs/spec/keys.md has the rules and the argument.
+//
 // # When a node rekeys
 //
 // K2. The node's duty. Every node rekeys after each draw closes or lapses, and whenever it offers. After a closing

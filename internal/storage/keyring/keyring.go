@@ -1,16 +1,3 @@
-// Package keyring keeps a node's secrets on its disk, in two files for each epoch.
-//
-// A vault share cannot be recomputed, so the keyring never erases one on suspicion.
-// Each file has a twin with the same contents beside the node's key file, and a damaged
-// one is written again from its twin or from memory. If both are damaged they stay as they are, for an
-// operator to salvage, until their epoch retires.
-//
-// Replacing a file takes three syncs, and a slow disk takes seconds over each. Files
-// of its own let an epoch be erased by writes in place, which wait for no other
-// write and cannot harm the secrets that are still needed.
-//
-// Every file holds a [handover.Saved]. They need not be saved together: each says
-// how far the ledger had come when it was written, and the furthest counts.
 package keyring
 
 import (

@@ -1,5 +1,8 @@
-// Package member is who may trade: the roster that the authority signs, and the profile in which one member keeps
-// its key.
+// Package member is who may trade: the roster that the authority signs, and the
+// profile in which one member keeps its key.
+//
+// The roster goes to gateways and members only. Nodes see only its digest, so nothing
+// that they hold can be matched against a list of members.
 //
 // # Profiles
 //

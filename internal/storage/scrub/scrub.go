@@ -1,15 +1,3 @@
-// Package scrub reads a node's whole history in the background, again and again, so that
-// damage to cold data is found while the other nodes still have good copies.
-//
-// A pass goes through the blocks by height, with their batches, and then through the files
-// of the index. The scrub only finds damage. The store marks what failed, and the node
-// mends that as it would after any failed read.
-//
-// Each node begins its passes at a time and a height of its own, and wraps around at the tip.
-// So some node soon reads any record, and finds damage that many of them have in common.
-//
-// Two limits keep the scrub out of the way of trades: a rate in bytes, and a share of the
-// time. Under the second, a busy disk or processor slows the scrub down by itself.
 package scrub
 
 import (

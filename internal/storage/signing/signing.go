@@ -1,8 +1,3 @@
-// Package signing keeps the record of what a dealer has signed under package ibft, in the engine's
-// directory and in a mirror beside the node's key.
-//
-// Either copy may be torn, decayed, old or lost. [Open] merges them, imports what the CometBFT engine
-// left, and has the dealer abstain if it cannot tell what was signed. docs/spec/ordering.md has the formats.
 package signing
 
 import (

@@ -1,5 +1,15 @@
 // Package store keeps a node's copy of the ledger, and a dealer's key shares.
 //
+// Manifests, columns, blocks and snapshots go into one append-only log, in the
+// order in which they arrive. The log is the truth. An index says where each
+// record is and which trades are saved; it has no write-ahead log of its own,
+// and after a crash is brought up to date from the log's tail. Batches that no
+// block has ordered yet wait in a second log, from which they can be dropped (pending.go).
+//
+// The store checks that bytes are the ones it was given, not that they are
+// right: callers verify seals and columns first. docs/spec/storage.md has the
+// formats and the argument for recovery.
+//
 // # Properties
 //
 //   - S1. What was put before a successful Sync survives any crash. Test: TestPowerIsLostAtEveryStep.

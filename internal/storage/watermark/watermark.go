@@ -1,9 +1,3 @@
-// Package watermark keeps the record of how far a node has come: the last block that it held,
-// the decrees that it has seen, and what it last signed.
-//
-// The record lies beside the node's key file, outside its data folder. So a data folder that
-// comes back old or empty is found out, however recent the copy. Nothing in the record is secret.
-// docs/spec/storage.md has the format.
 package watermark
 
 import (
