@@ -36,5 +36,32 @@ and so the guides gave up more.
 ## What is left
 
 - The moved text is nearly word for word. Some repeats the comments on its constants, and its tables read worse as lists.
-- Where a package had its comment in another file, `go doc` now joins the two, and may print the first sentence twice.
-- No second reader has compared the rewritten guides with the old ones, which `git show d155c83d:docs/PAGE` prints.
+
+## A second reader
+
+A model that was new to the project followed a trade and a handover through the code, with only the README and the
+architecture page. It checked that each name and path exists, and read the code of a save and the comments of the other steps. These confused it, and are mended.
+
+| Where | What misled |
+|---|---|
+| README | It used controller, gateway, handover, authority and grant without saying what they are. |
+| README, limits | "250 bytes of every trade" holds only at the peak. A quiet ledger keeps ten times as much. |
+| Paths | All six `handover/` paths led nowhere under `internal/`. They are under `protocol/`. `draw` and `custody` had no folder. |
+| A trade, step 1 | It began at `Save`, but a member calls `Submit`. The vault key appeared only under handovers. |
+| Step 4 | It read as if all 64 dealers get key shares, but a reserve does not. The reason for fetching columns was missing. |
+| Step 10 | Nothing said how a trade is read once its key shares are erased. |
+| A handover | "Each step is a note" was untrue of summons, erasure and the second split. `forget.go` erases only memory, and `custody` the disk. |
+| Epochs | A dealer's move now begins one too, in a round of any length. |
+| Missing | Archives, snapshots, shards and the consortium's decrees. |
+| `node/doc.go` | It had an empty section, and the data folder's files ran on from the list of rules with no heading. |
+
+It then compared seven guides with those of d155c83d.
+
+- **Four sentences had changed their meaning or their place.** The runbook gave only a reset for a stolen key, though a node that is not locked out ignores one.
+  It blamed the gateway with the most folders of spares, and not the one with the most spares. It seemed to put a node's old address among the seeds. A row of the clients' error codes stood outside its table.
+- **Four promises had lost a clause** that stood among their tests: the proof of a double vote and a deleted folder (P4), what a denial does not say (P6), a trade hidden from its counterparty (P7), and what `apply` proves (P24).
+- **About twenty reasons and limits** stood nowhere, or only in a package's comment that no guide linked to. They are back in a clause each.
+
+34 packages had two package comments. Each now has one, in `doc.go`.
+
+On a clean clone with empty module and build caches, `go run ./cmd/sealed demo` and then the README's example of use both ran as written. `.ci/run` was read and not run.
