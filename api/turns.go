@@ -9,7 +9,7 @@ import (
 const (
 	// turnsPerCore is how many connections may be about to start their turns at once, for each core.
 	turnsPerCore = 4
-	// turnLength is for how long a connection may start calls before it waits for another turn.
+	// turnLength is the least time for which a connection may start calls before it waits for another turn.
 	turnLength = 30 * time.Millisecond
 )
 
@@ -32,16 +32,18 @@ func NewTurns() *Turns {
 // LongestWait returns about the longest wait for a turn that has ended since it was last called.
 func (t *Turns) LongestWait() time.Duration { return time.Duration(t.longest.Swap(0)) }
 
-// await returns when it is the connection's turn.
+// await returns when it is the connection's turn. A turn lasts until the connection has been read dry. Calls that
+// were left in its socket would grow old where no limiter sees them, and be served after their callers had given up.
 func (t *Turns) await(c *conn) {
 	began := time.Since(c.accepted)
-	if began < time.Duration(c.turnEnds.Load()) {
+	if c.backlogged.Load() || began < time.Duration(c.turnEnds.Load()) {
 		return
 	}
 	t.next <- struct{}{}
 	runtime.Gosched()
 	<-t.next
 	now := time.Since(c.accepted)
+	c.backlogged.Store(true)
 	c.turnEnds.Store(int64(now + turnLength))
 	if wait := int64(now - began); wait > t.longest.Load() {
 		t.longest.Store(wait)

@@ -3,11 +3,14 @@ package api
 import (
 	"context"
 	"log/slog"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
@@ -38,4 +41,29 @@ func TestWorkInProgressPassesACrowdOfNewCalls(t *testing.T) {
 	if started.Load() != crowd || server.Turns.LongestWait() == 0 {
 		t.Errorf("%d calls were started in the end, and their wait must be reported", started.Load())
 	}
+}
+
+// A trickle is a connection that has only one byte for each read.
+type trickle struct{ net.Conn }
+
+func (trickle) Read([]byte) (int, error) { return 1, nil }
+
+func TestATurnLastsUntilItsConnectionIsReadDry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		turns, c := NewTurns(), arrive(NewConnections(), 1)
+		waits := func() bool {
+			time.Sleep(2 * turnLength)
+			before := c.turnEnds.Load()
+			c.Read(make([]byte, 100))
+			turns.await(c)
+			return c.turnEnds.Load() != before
+		}
+		if !waits() || waits() {
+			t.Error("a connection with a backlog must wait for one turn, and no more")
+		}
+		c.Conn = trickle{c.Conn}
+		if !waits() {
+			t.Error("a connection that was read dry kept its turn")
+		}
+	})
 }

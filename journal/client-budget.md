@@ -62,4 +62,4 @@ I expected half of these to go. The code for calls is not shorter than it was: i
 
 ## What it costs
 
-A controller whose budget is empty waits 4 s at each silent gateway. After a gateway that falsely says `overloaded`, a second such liar can hold a call for 14 s, and a third for 28 s. Before, each cost a round trip.
+A controller whose budget is empty waits 4 s at each silent gateway. After a gateway that falsely says `overloaded`, a second such liar can hold a call for 14 s, and a third for 28 s. Before, each cost a round trip. [Fallbacks](turns-and-fallbacks.md) later cut those waits to 0.5 and 2 s.

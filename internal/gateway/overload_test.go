@@ -171,6 +171,9 @@ func TestReadsYieldUntilTheRefusedHaveReturned(t *testing.T) {
 		if reads := tick(time.Millisecond); reads > 100 {
 			t.Fatalf("%d reads at once, while members wait to trade", reads)
 		}
+		if !d.overloaded() {
+			t.Fatal("look-ups of recent trades pass their queue, while members wait to trade")
+		}
 	}
 }
 

@@ -1,0 +1,84 @@
+# Turns and fallbacks
+
+## The problem
+
+[The last entry](cost-of-refusing.md) left the scene `cpu` at 30% of its capacity, and two gateways that falsely said `overloaded` could hold a call for 14 s.
+It blamed handshakes, proofs and refusals. Those were the costs. There were two causes:
+
+1. **Every member asked a second gateway for help that it could not give.** A member cannot tell a slow gateway from a slow ledger without trying another, and the try cost a handshake and a second copy of the trade.
+   On the grid, at a median of 1.3 s, 12% of trades were dealt twice, and a gateway had 11,300 connections for 6,700 members.
+2. **A batch waited behind new calls at every step.** Go runs goroutines in the order in which they became ready. The dealers used 5% of the core each, well under their share, and yet a quorum's acks took 0.5 to 1.6 s.
+   The window took that for a queue at the dealers and closed, so the gateway refused trades that it could have served.
+
+## The design
+
+**Fallbacks.** The second gateway knows whether it is any quicker, and has no reason to trust the first. So a member marks a connection that it dials for a hedge or a detour, in the TLS hello.
+A gateway whose own trades are late lets the hello wait, and the member hangs up when its own gateway answers. A gateway that is overloaded declines at once. That takes about 0.1 ms, against 0.6 for a handshake and a token.
+There is no rate for strangers to use up, and first connections never wait. A member that is held for longer than an honest gateway would hold it dials with no mark.
+
+With wasted detours that cheap, they need not wait 14 s for each token. Two liars now hold a call for 0.5 s, and three for 2 s ([the traces](../client/testdata/traces.txt)).
+
+**Turns.** A connection that has a new call queues outside the scheduler, and then lets all that is ready run first. Acks took 0.15 to 0.3 s in the same overload, and no trade was refused.
+The backlog is then in the sockets, where a member's calls gather and share system calls. The wait for a turn is the gateway's measure of its own CPU.
+
+Two devices went: the pause before new connections, and the rule by which a call had to face 14 s of waiting. The code did not get shorter.
+
+## What each change gained
+
+The machine's speed changed by up to half between runs, with a load average of 25 to 410 on other cores. So most trials played only the first 10 s of the overload, at 4,800 a second, and timed a fixed loop on the same core meanwhile.
+The figure is receipts times that loop's time, as a share of the same product at capacity. Each row adds to the one above unless it says otherwise. Differences under ten points mean little.
+
+| Build | First 10 s, of the capacity | Also |
+|---|---|---|
+| Before: the whole scene | 52%, in a run whose capacity was only 1,603 | 4,640 of 12,061 reads failed |
+| Fallbacks, and a bitmap for the search for a call to preempt | 65, 51% | Connections at a gateway stayed near 850, and had been at its limit of 1,500 |
+| The beat jumps and reads yield as soon as trades queue; proofs at most every 0.4 s | 81% | Not kept in this form |
+| The same without the proofs' pause, and the window closes its last half slowly | 73, 85, 72% | The 85 had detours four times as late |
+| Turns, with their wait as no signal | 55, 68% | No refusals, but the gateway looked prompt and took every fallback: 13% of the CPU |
+| Their wait declines fallbacks and makes reads yield | 92, 81% | With the jump of the beat |
+| That, without the jump | 67, 82% | Batches and proofs now had priority, so they ran at full rate for few trades |
+| Their wait doubles the beat and spaces proofs; a hedge waits after a decline | 96, 94% | Kept |
+
+## What failed
+
+| Tried | What happened |
+|---|---|
+| A slack of 1.2 or 1.8 s for the window | Medians of 59% and 58% against 73%, in five or six runs each on a 32-core machine that played four at once. The load there was 3.6 times the capacity |
+| With that slack: a member whose trades are slow proves the tip once in 1.5 s | 53%, probably because the busy members' bundles were refused whole |
+| With that slack: milder rations, more members called back, a longer wait after a refusal, or later detours | 65, 65, 71 and 74% |
+| A member that holds no place may overfill the window fourfold | No gain, in one run |
+| Proofs at most once a second | 62%. Members hedged on the proof, at gateways that looked prompt |
+| The window closes for a wait of over 2 s for turns | 56%, in a run that lost 18% to page faults. It refused everyone just as the overload began. It now does so from 3 s |
+| The window never closes below what the dealers carry, whatever that wait | At five times the capacity turns took 7 s, and members dialled with no mark |
+
+I first guessed that the window was simply too small, and spent nine settings on it. The time of the acks beside the dealers' idle CPU had shown the cause all along.
+A step to just the capacity, with no overload at all, saved only 55% in its first 10 s before turns, which showed that refusals were not the root.
+
+## Where it stands
+
+The scenes are being played again.
+
+**A burst.** 3,000 members each submit at the same instant, three times, to the cluster of `cpu`. That is about a second of its capacity, as 40,000 are on the grid. One run of each:
+
+| | p99 of each burst | Refused or failed attempts | Dealt, for 9,000 |
+|---|---|---|---|
+| d155c83d | 2.9, 2.0, 2.2 s | 1,683 | 10,780 |
+| With fallbacks and turns | 1.6, 1.3, 1.5 s | 20 | 9,053 |
+
+**Real clients on one machine.** These are 40,000 clients that trade by name, and 64 dealers, on 32 idle EPYC cores without IFMA. The workload is `peak`, with 5 or 15 s after its ramp. The builds took turns. The new one also has other work on speed.
+
+| Offered a second | Build | Median, ms | Worst p99 of 10 s, ms | Worst p99 of one second, ms |
+|---|---|---|---|---|
+| 800 | d155c83d | 294, 237, 241 | 712, 521, 427 | 794, 550, 519 |
+| 800 | 83522270 | 234, 236, 219 | 416, 413, 425 | 461, 450, 506 |
+| 2,000 | d155c83d | 540, 422, 485 | 931, 814, 1,163 | 978, 882, 1,280 |
+| 2,000 | 83522270 | 349, 318, 395 | 651, 567, 794 | 666, 630, 877 |
+
+**The p99 of 6 s at 800 a second did not come back, in the old build either.** It was seen once, on a machine whose host took 3 to 7% of the CPU. The old build's spell at seconds 6 to 8 is smaller in the new one, but I did not trace it.
+
+## What it costs
+
+- Where CPU binds, a quiet member now waits its turn with the busy ones: 1 to 3 s for the proof, and as long again for the trade.
+- While the other gateways are overloaded too, a member whose gateway hangs gets to another after 8 s, and one whose gateway falsely says `overloaded` after 25 s. Their next calls go straight there.
+- A browser cannot mark a connection, so its hedges cost what they did.
+- In `fivefold` about half of the reads fail, and so do 59% of the trades. Both are still waiting when the load ends. Reads get an eighth of the trades' rate, against a tenth in calm, and any more would come out of the trades.
