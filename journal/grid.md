@@ -69,3 +69,6 @@ Only the grid has machines of unequal load at this rate.
 
 In the sixth, the handover of `siege` set off call-ups that kept the crowded machines saturated, and the beat flapped up to 400 ms in `dead_third`. With both cured, which targets are met? Are the stalls of `twice_peak` gone with the new waits, and does `burst` fit in 3 s now that gateways delay fallbacks?
 The load's own machines spoilt the sixth's `two_handovers`, so more of those are tried before the best are kept. None of these rates fits on one machine.
+
+**One more question, written before its run on the same machines.** `siege` again missed its 2 s, beside machines that held three dealers. Would it meet that if each dealer had a machine, as on a real grid?
+`--whole-pools` gives that, though a pool's own traffic then stays off the tunnel. It is another layout, so it cannot stand in for the grid's figure.
