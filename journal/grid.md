@@ -72,3 +72,43 @@ The load's own machines spoilt the sixth's `two_handovers`, so more of those are
 
 **One more question, written before its run on the same machines.** `siege` again missed its 2 s, beside machines that held three dealers. Would it meet that if each dealer had a machine, as on a real grid?
 `--whole-pools` gives that, though a pool's own traffic then stays off the tunnel. It is another layout, so it cannot stand in for the grid's figure.
+
+## Every run of those four clusters
+
+They took 326 core-hours. No check found a violation. No read failed, except 28,477 in the first run. A `siege` on the fourth cluster was abandoned as it began.
+The clusters differ in their processors, their other tenants and their draw, so a row cannot be compared with another cluster's. From the fifth on, 7 to 12 more machines were started, and those that lost most to their hosts were given back.
+
+| Cluster | Code |
+|---|---|
+| Fourth | d155c83, with timers for the dealers' stages |
+| Fifth | 1bf9a57: spares from the first signers, columns with the blocks, and waits that follow absent seats |
+| Sixth | About ff0060c: second batches, and fallbacks |
+| Seventh | About c96602a: later call-ups for a reserve that is behind, a steady beat, and turns at the gateway |
+
+The last two were built just before their commits were rebased on others. *Crowding* is the live dealers on the two fullest machines, in the first committee. *Late* is the worst load machine's p99 of lateness, which counts in the wait.
+
+| Cluster | Workload | Crowding | Saved | Median, ms | Worst p99, ms | Late, ms | Longest gap, ms | Settlement lag, ms | Build, ms | Acks | Block |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Fourth | [`dead_third`](reports/many-machines/fourth-dead-third.json) | 4, 4 | 58.5% | 30,305 | endless | 41,871 | 10,521 | 3,002 | 532 | 845 | 1,222 |
+| Fifth | [`siege`](reports/many-machines/fifth-siege.json) | 4, 4 | all | 5,597 | 100,598 | 51,288 | 5,706 | 7,151 | 420 | 679 | 1,966 |
+| Fifth | [`dead_third`](reports/many-machines/fifth-dead-third.json) | 3, 3 | all | 3,046 | 55,206 | 10,394 | 1,362 | 1,165 | 211 | 540 | 426 |
+| Sixth | [`siege`](reports/many-machines/sixth-siege.json) | 3, 3 | all | 731 | 4,762 | 2,224 | 1,955 | 2,332 | 21 | 208 | 416 |
+| Sixth | [`dead_third`](reports/many-machines/sixth-dead-third.json) | 2, 2 | all | 1,098 | 3,269 | 1,125 | 927 | 1,682 | 14 | 264 | 292 |
+| Sixth | [`two_handovers`](reports/many-machines/sixth-two-handovers.json) | 3, 3 | all | 365 | 28,245 | 4,676 | 348 | 2,033 | 8 | 90 | 91 |
+| Seventh | [`siege`](reports/many-machines/seventh-siege.json) | 3, 3 | all | 1,791 | 14,997 | 5,369 | 2,428 | 3,011 | 50 | 364 | 896 |
+| Seventh | [`dead_third`](reports/many-machines/seventh-dead-third.json) | 3, 2 | all | 2,784 | 18,916 | 721 | 1,365 | 1,088 | 211 | 542 | 502 |
+| Seventh | [`two_handovers`](reports/many-machines/seventh-two-handovers.json) | 3, 3 | all | 365 | 6,849 | 1,290 | 495 | 1,333 | 8 | 105 | 98 |
+| Seventh | [`burst`](reports/many-machines/seventh-burst.json) | 3, 3 | all | 1,159 | 2,724 | 1,948 | 302 | 1,748 | 14 | 126 | 99 |
+| Seventh | [`twice_peak`](reports/many-machines/seventh-twice-peak.json) | 3, 3 | all | 2,765 | 43,846 | 15,924 | 2,324 | 2,903 | 221 | 319 | 388 |
+| Seventh | [`siege`](reports/many-machines/seventh-siege-whole-pools.json), whole pools | 1, 1 | all | 390 | 1,605 | 312 | 581 | 1,017 | 8 | 82 | 275 |
+
+**`siege` and `dead_third` now save everything, and still miss their 2 s on this layout.** [The slowest dealers](slowest-dealer.md) has the causes.
+
+**With one dealer a machine, `siege` met every limit,** in one run, on the machines that had just given 15 s. So what is left comes from dealers that share four cores with each other. That layout also keeps the standbys' traffic off the tunnel, and the two effects were not separated.
+
+**`two_handovers` measured the load's machines, twice.** A batch's stages stayed near 200 ms in all, and ordering paused for 102 to 143 ms. The tail follows one load machine, which lost 15 to 32% of its CPU to its host and stayed behind after the first handover.
+In the seventh cluster's second handover, with that machine less late, the p99 of single seconds was 1.0 to 1.7 s. So the 1 s is still missed, and the cause was not traced.
+
+**`burst` met its limit on the p99,** and its slowest trade took 3.06 s, against the aim of all within 3 s.
+
+**At twice the peak it saves about 35,000 a second,** which is 83% of the 42,246 in its best window. The worst 10 s had 67%. In that window one height took 2.3 s, over at least four rounds that timed out at a quarter of a second. So the stall is failed honest turns on saturated machines.

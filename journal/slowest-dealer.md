@@ -64,7 +64,7 @@ The grid's clusters differ too much to separate these, so each has a measure of 
 | Spares leave the page cache, and reuse one buffer | Not measured alone. Here a write cost 0.7 ns a byte either way, and on the grid 3 ns before | | |
 | The gateway waits longer for signatures that would save seven spares, where it took eight | Not measured alone | | |
 
-Beside 21 dead, a dealer went from 68 to 41 µs a trade. Part of that is a higher rate, over which fixed costs spread.
+Beside 21 dead, a dealer on a crowded machine went from 68 to 41 µs a trade. That is across two clusters, and part of it is a higher rate, over which fixed costs spread.
 
 ## What they cost
 
@@ -82,12 +82,12 @@ Beside 21 dead, a dealer went from 68 to 41 µs a trade. Part of that is a highe
 
 ## What is left
 
-Neither workload meets its 2 s, though both now save everything.
+Both workloads now save everything, and neither meets its 2 s on the grid's layout. With one dealer a machine, `siege` had a worst p99 of 1.6 s in one run.
 
-- **`dead_third` depends on the draw.** With at most two live dealers on a machine it kept up, with a p99 near 1.6 s once 15 s had passed. With three it saved about 18,500 a second, and with four 17,800. On the most crowded machine a dealer now does little that the promise does not demand.
-  A real grid gives each dealer a machine, which `--whole-pools` would imitate. That was not run.
+- **`dead_third` depends on the draw.** With at most two live dealers on a machine it kept up, with a p99 near 1.6 s once 15 s had passed. With three it saved 19,000 a second on one cluster, and 16,700 on another. On the most crowded machine a dealer now does little that the promise does not demand.
+  It was not run with one dealer a machine.
 - **The first seconds after 21 deaths** have a p99 of 3 s even then, while links for spares open and the waits grow.
-- **In `siege`, ordering binds.** Seven proposers that are a second slow each use up a whole wait. Blocks then grow, rounds take longer, and the wait follows them to 0.8 s, at 1.3 blocks a second.
+- **In `siege` on crowded machines, ordering binds.** Seven proposers that are a second slow each use up a whole wait. Blocks then grow, rounds take longer, and the wait follows them to 0.8 s, at 1.3 blocks a second.
   A shorter wait for the proposal alone would halve that. So would less work for each trade in a round, which dealers could do when a batch is delivered. Neither was tried.
 - **A full block after a handover** took 23 rounds at the least wait in one run, since a new epoch forgets the waits.
 - **Dealers whose sends take a second** fetched no block for 25 s, once they had missed one ([bug 115](bugs/115-long-round-trips.md)).
