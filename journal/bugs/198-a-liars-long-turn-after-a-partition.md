@@ -14,4 +14,4 @@
 
 **Cost.** Liars can spoil one long turn each, in a committee whose rounds need over 6 s. By arithmetic that is about five minutes at 64 seats.
 
-**Attempts to break it.** None by another tester. By reading, the long wait remains if the same dealer is cut off twice with no calm between, or is heard more often than once a minute. Each further liar in a row adds up to 2 s.
+**Attempts to break it.** An independent tester read the rule, and found that a feigned return only shortens a turn. By reading, the long wait remains if the same dealer is cut off twice with no calm between, or is heard more often than once a minute. Each further liar in a row adds up to 2 s.

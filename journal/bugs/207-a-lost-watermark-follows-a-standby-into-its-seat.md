@@ -2,7 +2,7 @@
 
 **Status: open.**
 
-**Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials.
+**Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials. After the cure was taken out, 661489000003 showed it again, of 78.
 
 **How it showed.** Two of seven dealers were silent, and nothing was saved in ten minutes. A third had no vote, although the trial did not count it as faulty.
 Neither story was kept. Each plan failed twice more when it was repeated, and three of those stories were read.
