@@ -97,7 +97,7 @@ type Archiver struct {
 	stagger   float64 // from 0 to 1; it sets this node's bursts of work apart from the others'
 	warnings  *rate.Limiter
 
-	unstored, overdue, lost, fewestSeats atomic.Int64
+	unstored, overdue, lost, unlisted, fewestSeats atomic.Int64
 
 	marking sync.Mutex // held while Marks are used
 
@@ -113,6 +113,9 @@ func New(c Config) *Archiver {
 		stagger: rand.New(rand.NewChaCha8(c.Self)).Float64(), warnings: rate.NewLimiter(rate.Every(c.Wait/5), 4),
 	}
 	a.fewestSeats.Store(int64(c.Genesis.Size()))
+	if len(c.Reader.Sites) > 1 { // one may be new, and its operator must know when it has everything
+		a.unlisted.Store(int64(c.Store.Base().Volumes))
+	}
 	return a
 }
 

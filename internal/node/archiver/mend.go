@@ -27,13 +27,13 @@ type mender struct {
 	pacer  *pacer
 	doubts map[cold.File]*fileState // dropped files of which no good copy is known
 
-	// A survey lists every dropped file. One begins at any sign of a loss, since losses come together.
+	// A survey lists every dropped file. One begins at any sign of a loss, since losses come together, and at a start with two archives.
 	surveyed uint64 // the volumes from this one on are done
 	survey   time.Time
 }
 
 func (a *Archiver) mendVolumes(ctx context.Context) {
-	m := &mender{Archiver: a, pacer: newPacer(ctx), doubts: make(map[cold.File]*fileState)}
+	m := &mender{Archiver: a, pacer: newPacer(ctx), doubts: make(map[cold.File]*fileState), surveyed: uint64(a.unlisted.Load())}
 	for m.pacer.sleep(a.poll()) {
 		a.warn(ctx, "could not look for lost volumes", m.search())
 		a.warn(ctx, "could not make a lost file again", m.round())
@@ -133,6 +133,7 @@ func (m *mender) countLost() {
 		}
 	}
 	m.lost.Store(int64(len(volumes)))
+	m.unlisted.Store(int64(m.surveyed))
 }
 
 // Scrub checks the dropped volume that ends at a height, if one does. It returns the files of which it found no good copy,

@@ -26,6 +26,7 @@ func (a *Archiver) Register(registry prometheus.Registerer) {
 	gauge("backlog_volumes", "Volumes that are complete, and not yet in every archive.", a.backlog)
 	gauge("overdue_volumes", "Volumes that are due to leave the disk, and have not been read back.", a.overdue.Load)
 	gauge("lost_volumes", "Dropped volumes of which an archive lacks a file that this node answers for.", a.lost.Load)
+	gauge("unlisted_volumes", "Dropped volumes that the node has yet to look for in every archive, after a loss or a start with two.", a.unlisted.Load)
 	gauge("fewest_seats", "The fewest seats that could show their column of a dropped volume, in this dealer's samples.", a.fewestSeats.Load)
 	gauge("seats_needed", "The seats that it takes to rebuild a trade.", func() int64 { return int64(a.Genesis.Size().Threshold()) })
 	for i, site := range a.Reader.Sites {

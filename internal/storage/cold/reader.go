@@ -33,6 +33,7 @@ const (
 	tableCacheBytes = 16 << 20
 	bytesPerPageRef = 140
 	keptCommittees  = 16
+	keptPlaces      = 1 << 14
 )
 
 var errNoCopy = errors.New("no copy is there")
@@ -47,6 +48,9 @@ type Reader struct {
 	files      *lru[fileKey, openFile] // the copy that served last
 	pages      *lru[digest.Hash, volume.Page]
 	committees *lru[uint64, *committee.Committee]
+	// places has the version at which the next search among a file's copies begins. A bad
+	// sibling can put more junk than one read has the time to try, and nobody may delete it.
+	places *lru[File, string]
 
 	mu     sync.Mutex
 	doubts map[File]bool
@@ -74,7 +78,7 @@ func NewReader(g *genesis.Genesis, catalogue *volume.Catalogue, archives ...arch
 	r := &Reader{
 		Catalogue: catalogue, ledger: g.ID(), founders: g.Founders(), doubts: make(map[File]bool),
 		files: newLRU[fileKey, openFile](tableCacheBytes), pages: newLRU[digest.Hash, volume.Page](pageCacheBytes),
-		committees: newLRU[uint64, *committee.Committee](keptCommittees),
+		committees: newLRU[uint64, *committee.Committee](keptCommittees), places: newLRU[File, string](keptPlaces),
 	}
 	for _, a := range archives {
 		r.Sites = append(r.Sites, &Site{Archive: a, ledger: r.ledger})
@@ -135,8 +139,11 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 	if err != nil {
 		return err
 	}
-	failure := errNoCopy
-	for _, c := range copies {
+	file, failure := File{site, v.Number, k}, errNoCopy
+	place, _ := r.places.get(file)
+	first := max(0, slices.IndexFunc(copies, func(c archive.Copy) bool { return c.Version == place }))
+	copies = slices.Concat(copies[first:], copies[:first])
+	for i, c := range copies {
 		f, err := site.Open(ctx, v, k, c)
 		if err == nil {
 			err = use(ctx, f)
@@ -144,6 +151,10 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 		if err == nil {
 			r.files.put(key, openFile{f, site}, (8+f.Pages())*bytesPerPageRef)
 			return nil
+		}
+		// A copy that used up a whole read is passed over too, but not one that had only the rest of the time.
+		if len(copies) > 1 && (ctx.Err() == nil || i == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded)) {
+			r.places.put(file, copies[(i+1)%len(copies)].Version, 1)
 		}
 		if ctx.Err() != nil {
 			return err
@@ -155,7 +166,7 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.doubts[File{site, v.Number, k}] = true
+	r.doubts[file] = true
 	return fmt.Errorf("%v: %w", site, failure)
 }
 

@@ -109,6 +109,9 @@ func (s *Store) sweep() error {
 		}
 	}
 	last := &s.Base().Last.Header
+	if err := s.matchBase(); err != nil {
+		return err
+	}
 	err := s.index.deleteRange(positions.start(), positions.at(last.End()))
 	for _, t := range []table{allotted, gaps, notes} {
 		err = errors.Join(err, s.index.deleteRange(t.start(), t.at(last.Height+1)))
@@ -130,6 +133,28 @@ func (s *Store) sweep() error {
 	}
 	s.firstSegment.Store(end)
 	return s.fault.set(s.log.Remove(gone...))
+}
+
+// matchBase has the index note the base, and condemns one that has known a later base. That lacks the
+// keys of the blocks between the two, and would place their trades in other blocks, or deny their entries.
+func (s *Store) matchBase() error {
+	var known uint64
+	if value, err := s.index.get(swept.start()); err == nil {
+		known = numberIn(value)
+	} else if !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	switch height := s.Base().Height(); {
+	case known < height:
+		return s.index.set(swept.start(), number(height))
+	case known > height:
+		// The index may be the only sign of the blocks that are gone.
+		if err := s.saveDoubt(); err != nil {
+			return err
+		}
+		return s.index.condemn(fmt.Errorf("it begins after block %d, and the base is at block %d", known, height))
+	}
+	return nil
 }
 
 // forgetSegments takes the oldest segments out of the index, up to the first with a record that is

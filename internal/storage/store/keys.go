@@ -47,6 +47,7 @@ const placed table = 'l' // place, the record's key → the run that last wrote 
 const (
 	kept    table = 'j' // height of a closing block → that block
 	indexed table = 'i' // one key → how many volumes have their IDs, batches and closing blocks in the index
+	swept   table = 'q' // one key → the height up to which the index may lack the other keys of blocks
 )
 
 // progress has one key, which holds the latest checkpoint.

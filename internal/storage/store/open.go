@@ -142,6 +142,9 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
+	if err := s.matchBase(); err != nil {
+		return err
+	}
 	if spans, err := s.log.Spans(k.located, k.writer); err != nil {
 		return err
 	} else if !spans {

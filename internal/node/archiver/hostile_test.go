@@ -1,0 +1,77 @@
+package archiver
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/volume"
+)
+
+// A distant bucket takes 10 ms for each read.
+type distant struct{ *bucket }
+
+func (d distant) Read(ctx context.Context, c archive.Copy, buf []byte, offset int64) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(10 * time.Millisecond):
+	}
+	return d.bucket.Read(ctx, c, buf, offset)
+}
+
+// Nobody may delete the junk, and no read has the time to try all of it.
+func TestReadsGetPastMoreJunkThanOneOfThemCanTry(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.start(0, b)
+		time.Sleep(settle)
+		m.stop()
+		name := m.catalogue.At(0).Name(r.Genesis.ID(), volume.Seals)
+		junk := make([]byte, len(b.copies[name][0])+1)
+		b.copies[name] = append(b.copies[name], slices.Repeat([][]byte{junk}, 2000)...)
+
+		reader := cold.NewReader(r.Genesis, m.catalogue, distant{b})
+		var err error
+		for range 6 {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			_, err = reader.Block(ctx, 1)
+			cancel()
+		}
+		ok(t, err)
+	})
+}
+
+// An operator removes the old archive once these two gauges are 0.
+func TestANewArchiveCountsAsFilledOnlyOnceItIs(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		first, second, mem := newBucket(), newBucket(), disktest.NewMem()
+		r.fill(mem, 0)
+		m := r.open(mem, 0, first).run()
+		time.Sleep(settle)
+		m.stop()
+		r.peersAway.Store(true)
+		filled := func() bool { return m.lost.Load() == 0 && m.unlisted.Load() == 0 }
+
+		second.set(down) // as with a wrong key
+		m = r.open(mem, 0, first, second).run()
+		for range 2 {
+			if filled() {
+				t.Fatal("an archive that has never answered counts as filled")
+			}
+			time.Sleep(time.Hour)
+		}
+		second.set("")
+		for began := time.Now(); !filled(); time.Sleep(time.Second) {
+			if time.Since(began) > settle {
+				t.Fatal("it never counts as filled")
+			}
+		}
+		m.stop()
+		r.open(mem, 0, second).wantWhole()
+	})
+}
