@@ -29,36 +29,27 @@ const recallPause = 5 * time.Second
 
 // openStore opens the history, and the reader of what it has dropped.
 func (rp *replica) openStore(dir string) (err error) {
-	// The catalogue is read no sooner than it is needed, since opening the store may discard it.
-	load := sync.OnceFunc(func() { rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...) })
 	rp.store, err = store.OpenWith(rp.FS, dir, store.Options{
-		SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(),
-		Recall: func(number uint64) (*volume.Index, []*ledger.Block, error) {
-			load()
-			return rp.recallVolume(number)
+		SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(), Recall: rp.recallVolume,
+		Admit: func(base *store.Base) error { // the catalogue is read no sooner, since opening the store may discard it
+			rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...)
+			return rp.checkBase(dir, base)
 		},
 	})
-	if err != nil {
-		return err
-	}
-	load()
-	if base := rp.store.Base(); base.Volumes > 0 {
-		err = rp.checkVolume(base.Volumes - 1)
-	}
-	if err != nil {
-		rp.store.Close()
-	}
 	return err
 }
 
-// checkVolume fails if the node could never read a volume that it has dropped.
-func (rp *replica) checkVolume(number uint64) error {
-	dir := rp.FS.PathJoin(rp.Dir, HistoryDir)
-	if len(rp.Archive.Archives) == 0 {
+// checkBase fails if the node could never read all that it has dropped.
+func (rp *replica) checkBase(dir string, base *store.Base) error {
+	const remedy = "remove that folder, and the node fetches its history again"
+	switch last := rp.cold.Catalogue.At(base.Volumes - 1); {
+	case base.Volumes == 0:
+	case len(rp.Archive.Archives) == 0:
 		return code.BadConfig.Errorf("archives: is missing, but this node has moved history to an archive; name that again, or remove %s and let the node fetch everything", dir)
-	}
-	if rp.cold.Catalogue.At(number) == nil {
-		return fmt.Errorf("both copies of the catalogue in %s are damaged at volume %d; remove that folder, and the node fetches its history again: %w", dir, rp.cold.Catalogue.Len(), store.ErrCorrupt)
+	case last == nil:
+		return fmt.Errorf("both copies of the catalogue in %s are damaged at volume %d; %s: %w", dir, rp.cold.Catalogue.Len(), remedy, store.ErrCorrupt)
+	case last.LastHeight != base.Height() || last.TimeMs != base.Last.Header.TimeMs:
+		return fmt.Errorf("the catalogue in %s is of another ledger, or of volumes of another size; %s: %w", dir, remedy, store.ErrCorrupt)
 	}
 	return nil
 }
@@ -66,9 +57,6 @@ func (rp *replica) checkVolume(number uint64) error {
 // recallVolume is the store's way to rebuild its index. Without the IDs of old trades a node
 // would deny them, or vote to save them twice, so it waits for as long as its archives fail.
 func (rp *replica) recallVolume(number uint64) (*volume.Index, []*ledger.Block, error) {
-	if err := rp.checkVolume(number); err != nil {
-		return nil, nil, err
-	}
 	for {
 		x, closings, err := rp.cold.Recall(rp.ctx, number)
 		if err == nil || rp.ctx.Err() != nil {

@@ -35,6 +35,14 @@ func (rp *replica) joinIfEmpty() error {
 	return rp.hold(rp.now().State)
 }
 
+// doubtVolumes has the node owe dropped volumes that it has not read back itself. Its history may be a copy
+// of a pool mate's, whose volumes are in another operator's archive.
+func (rp *replica) doubtVolumes() {
+	if rp.mark.Verified().Volumes < rp.store.Base().Volumes {
+		rp.store.OweVolumes()
+	}
+}
+
 // missingUpTo reports whether the node lacks a column of a block up to a height, on its disk or in its archive.
 func (rp *replica) missingUpTo(height uint64) bool {
 	return rp.store.OwesVolumes() || rp.store.MissingUpTo(height)

@@ -135,12 +135,17 @@ func (d *dropper) drop(r *volume.Record) error {
 	if err != nil {
 		return err
 	}
+	// A node that starts with its mark behind its base waits for the archive. So the mark goes first, or else as soon as nothing is owed.
+	note := func() {
+		if !d.Store.OwesVolumes() {
+			d.noteVerified(d.pacer.ctx, r.Number+1)
+		}
+	}
+	note()
 	if err := d.Store.Drop(&store.Base{Volumes: r.Number + 1, Last: wire.Clone(last), State: wire.Marshal(state)}); err != nil {
 		return err
 	}
-	if !d.Store.OwesVolumes() {
-		d.noteVerified(d.pacer.ctx, r.Number+1)
-	}
+	note()
 	maps.DeleteFunc(d.states, func(f cold.File, _ *fileState) bool { return f.Volume <= r.Number })
 	d.Log.Info("dropped volumes that the archive has", "volumes", r.Number+1, "height", r.LastHeight)
 	return nil

@@ -76,6 +76,7 @@ func (a *Archiver) settleVolumes(ctx context.Context) {
 		a.noteVerified(ctx, min(owed, from+owedPerMark))
 	}
 	if a.Store.SettleVolumes() == nil { // an error stops the store
+		a.noteVerified(ctx, a.Store.Base().Volumes) // with those that it has dropped meanwhile
 		a.Log.Info("this node's archive has the volumes before its snapshot", "volumes", owed, "read_in_full", owed-min(owed, verified), "took_ms", time.Since(began).Milliseconds())
 		a.Host.Stocked()
 	}

@@ -76,6 +76,9 @@ func (s *Store) undoAdoption(fsys disk.FS) error {
 // OwesVolumes reports whether the store began at a snapshot, and SettleVolumes has not been called since.
 func (s *Store) OwesVolumes() bool { return s.owing.Load() }
 
+// OweVolumes makes OwesVolumes true until the store is closed, or SettleVolumes is called.
+func (s *Store) OweVolumes() { s.owing.Store(true) }
+
 // SettleVolumes notes that the node's archive has all the volumes up to the base.
 func (s *Store) SettleVolumes() error {
 	if err := s.fault.set(removeFiles(s.index.fs, s.dir, owingFile)); err != nil {

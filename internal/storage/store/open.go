@@ -52,7 +52,10 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 	} else if err != nil {
 		return fmt.Errorf("is another process using it? %w", err)
 	}
-	if err = s.loadBase(fsys); err == nil {
+	if err = s.loadBase(fsys); err == nil && s.limits.admit != nil {
+		err = s.limits.admit(s.Base())
+	}
+	if err == nil {
 		err = s.openLog(fsys, dir)
 	}
 	if err == nil {

@@ -40,6 +40,7 @@ type limits struct {
 
 	volumeBytes uint32 // if not 0, it caps the history's segments
 	recall      Recall
+	admit       func(*Base) error
 	adopting    bool // Adopt is the caller
 }
 
@@ -61,12 +62,14 @@ type Options struct {
 	VolumeBytes uint32
 	// Recall is called if the store has dropped volumes, and its index must be rebuilt.
 	Recall Recall
+	// Admit is shown the base before anything is built on it. Its error ends the opening.
+	Admit func(*Base) error
 }
 
 // OpenWith is [Open] with options.
 func OpenWith(fsys disk.FS, dir string, o Options) (*Store, error) {
 	l, segmentBytes := defaultLimits.staggered(), o.SegmentBytes
-	l.volumeBytes, l.recall = o.VolumeBytes, o.Recall
+	l.volumeBytes, l.recall, l.admit = o.VolumeBytes, o.Recall, o.Admit
 	if segmentBytes != 0 {
 		scaled := func(n int) int { return int(int64(n) * int64(segmentBytes) / int64(defaultLimits.segmentBytes)) }
 		l.segmentBytes, l.checkpointBytes, l.cacheBytes = segmentBytes, scaled(l.checkpointBytes), scaled(l.cacheBytes)
