@@ -38,6 +38,8 @@ type Plan struct {
 	// Burst makes each trade into so many of 2 KB at once, which their counterparty reads as soon as they are saved.
 	// Only then does a batch have a reserve, are reads put in lists, and is a forged root worth an accusation.
 	Burst int `json:",omitempty"`
+	// Archives has the nodes drop old history, and join from snapshots.
+	Archives bool `json:",omitempty"`
 
 	Feeds  []Feed  `json:",omitempty"`
 	Events []Event `json:",omitempty"`
@@ -260,6 +262,7 @@ func (p Plan) Simpler() (plans []Plan) {
 	try(func(q *Plan) { q.Storms -= q.Storms / 2 })
 	try(func(q *Plan) { q.RoundS = 0 })
 	try(func(q *Plan) { q.Burst = 0 })
+	try(func(q *Plan) { q.Archives = false })
 	try(func(q *Plan) { q.LyingStandbys = 0 })
 	try(func(q *Plan) { q.Vanish = false })
 	try(func(q *Plan) { q.Scaled = false })

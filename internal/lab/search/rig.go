@@ -97,7 +97,7 @@ func Try(t *testing.T, p Plan, h Hooks) {
 		r.attack = newTrial(r)
 	}
 	options := sim.Options{
-		Seats: p.Seats, Pool: p.Pool, Gateways: 2,
+		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Archives: p.Archives,
 		Latency: func(from, to netip.Addr) time.Duration {
 			return time.Duration(1+generator(p.Seed, from.String()+to.String()).Int64N(int64(ms(p.HopMs)/time.Microsecond))) * time.Microsecond
 		},

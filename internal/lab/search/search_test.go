@@ -48,6 +48,7 @@ var (
 	// halt. It is off because trials then carry many times the trades. `make test` sets it for 16 seeds; set it
 	// after changing batches or reads. See journal/search.md, "An hour on 32 cores".
 	burst     = flag.Int("burst", 0, "make each trade into so many at once; from 16 on, batches have a reserve")
+	archives  = flag.Bool("archives", false, "give the nodes archives, and volumes of one trade")
 	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
 
@@ -129,12 +130,14 @@ func plans(t *testing.T) iter.Seq[search.Plan] {
 		t.Fatalf("-seats %q is not a list of numbers", *seatsFlag)
 	}
 	first, last := seedRange(t)
-	draw := func(seed uint64) search.Plan {
+	draw := func(seed uint64) (p search.Plan) {
 		if *storms {
-			return search.NewStormPlan(seed, seats)
+			p = search.NewStormPlan(seed, seats)
+		} else {
+			p = search.NewPlan(seed, seats)
+			p.Burst = *burst
 		}
-		p := search.NewPlan(seed, seats)
-		p.Burst = *burst
+		p.Archives = *archives
 		return p
 	}
 	if *planFlag != "" {
