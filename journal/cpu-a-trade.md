@@ -3,7 +3,7 @@
 ## The problem
 
 On the grid nodes and gateways used 4.4 to 4.6 ms of CPU a trade, against a target of 2.5. One machine held 1.22 times the rate of 8315baf, against 1.75.
-**Both targets are still missed.** The changes below take an estimated twentieth to a tenth off each role. They were not measured on the grid. [One machine's runs](one-machine.md#against-8315baf) have their own entry.
+**Both targets are still missed.** On one machine the changes below took 2 to 4% off a trade, and [the rate held did not rise](one-machine.md#after-the-second-pass). We had expected 8% from the profiles. They were not measured on the grid.
 
 ## Where it goes
 

@@ -1,6 +1,6 @@
 # The whole cluster on one machine
 
-The latest figure is 4,400 trades a second on an EPYC, [about 1.2 times that of 8315baf](#against-8315baf). The sections after that one describe the first tuning and [an earlier comparison](#against-55a26c1).
+The latest figure is 4,400 trades a second on an EPYC, [about 1.2 times that of 8315baf](#against-8315baf). [A second pass over the CPU](#after-the-second-pass) did not raise it. The later sections describe the first tuning and [an earlier comparison](#against-55a26c1).
 
 ## Against 8315baf
 
@@ -62,6 +62,35 @@ At 4,000 a second it used 6.0 ms, against 6.7 and 6.9 ms for 8315baf (runs 9, 12
 **With real clients we found no rate that holds.** They cost 5.3 to 5.4 ms a trade on the quiet machine. [256fedf's](#against-55a26c1) cost 3.2 to 4.1 ms, but on other machines, where the ordinary clients were cheaper too. We did not run 8315baf with real clients, so whether they became dearer is open.
 In runs 23, 24, 26 and 27 the worst second came between 5 and 10 s, while the load was still rising. After 10 s no second of run 24 had a p99 above 800 ms.
 Run 27 had seconds with a p99 of 6 s at no more than 800 trades a second, although its load sent on time. We did not find out why.
+
+## After the second pass
+
+[The second pass](cpu-a-trade.md) left the rate where it was: **4,400 against 3,600, or 1.22 times, each held in three runs of three.** The method and the kind of machine are those above, again without IFMA.
+Runs 1 to 6 and 7 to 16 each had a fresh machine. In the second series a script lowered a commit's rate by 400 after a miss, and stopped at three holds. Every trade was saved and settled, no read failed, and no check found a violation. We kept the figures but not the reports.
+
+| Run | Commit | Offered a second | p50, ms | Worst p99, ms | CPU a trade, µs: dealers | Gateways | Clients | Steal, % |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 8315baf | 3,600 | 546 | 1,205 | 4,227 | 466 | 2,487 | 0.3 |
+| 2 | fea0ae64 | 5,040 | 556 | 1,102 | 3,122 | 386 | 1,900 | 0.0 |
+| 3 | 8315baf | 3,168 | 370 | **863** | 4,792 | 467 | 2,348 | 0.0 |
+| 4 | fea0ae64 | 4,435 | 509 | 1,058 | 3,199 | 395 | 1,898 | 0.0 |
+| 5 | 8315baf | 3,643 | 504 | **773** | 3,994 | 436 | 2,389 | 0.0 |
+| 6 | fea0ae64 | 3,902 | 363 | **751** | 3,633 | 425 | 1,893 | 0.0 |
+| 7 | 8315baf | 4,000 | 1,636 | 21,858 | 4,266 | 548 | 2,637 | 1.4 |
+| 8 | fe61b9d1 | 5,200 | 666 | 1,965 | 3,117 | 393 | 1,882 | 1.1 |
+| 9 | 8315baf | 3,600 | 522 | **804** | 3,915 | 458 | 2,410 | 0.3 |
+| 10 | fe61b9d1 | 4,800 | 532 | 1,064 | 3,004 | 399 | 1,860 | 0.2 |
+| 11 | 8315baf | 3,600 | 501 | **832** | 4,081 | 457 | 2,426 | 0.2 |
+| 12 | fe61b9d1 | 4,400 | 485 | **985** | 3,225 | 404 | 1,867 | 0.1 |
+| 13 | 8315baf | 3,600 | 521 | **846** | 4,039 | 456 | 2,433 | 0.1 |
+| 14 | fe61b9d1 | 4,400 | 340 | **909** | 3,318 | 388 | 1,756 | 0.0 |
+| 15 | fe61b9d1 | 4,400 | 466 | **966** | 3,253 | 402 | 1,844 | 0.0 |
+| 16 | fe61b9d1, `--real-clients` | 2,400 | 662 | 1,777 | 5,544 | 1,237 | 5,195 | 0.4 |
+
+A trade took 5.5 ms at 4,400, against 5.5 to 5.8 for c2dc0eaf on another machine, and 5.3 ms at 4,800, against 5.4 to 5.5. That is 2 to 4% less, and too little for a step of a tenth to show. Run 15 had no run of 8315baf before it.
+With real clients there is still no rate that is known to hold. The baseline, ce65ee4, was not run.
+
+**Two limits lie close together.** CPU binds at about 5,200. From about 4,400 the beat is at 400 ms, the whole run's p99 is already 700 to 940 ms, and one slow second decides. [A shorter beat is worse](cpu-a-trade.md#the-beat-when-cpu-is-short).
 
 ## The first tuning
 
