@@ -20,6 +20,8 @@ const (
 	maxInHand = 64
 	// volumesPerDrop lets volumes share the syncs of a drop.
 	volumesPerDrop = 8
+	// readBackLasts is how long a volume that was read back may wait for those before it, and not be read again.
+	readBackLasts = 10 * time.Minute
 )
 
 // A dropper is the state of the loop that stores and drops volumes.
@@ -93,7 +95,7 @@ func (d *dropper) round() error {
 func (d *dropper) settled(files []cold.File, readBack bool) bool {
 	for _, f := range files {
 		state := d.states[f]
-		if state == nil || !state.listed || readBack && time.Since(state.verified) > 2*d.Wait {
+		if state == nil || !state.listed || readBack && time.Since(state.verified) > readBackLasts {
 			return false
 		}
 	}
@@ -105,7 +107,8 @@ func (d *dropper) tend(r *volume.Record, files []cold.File, due bool) {
 		if d.states[f] == nil {
 			d.states[f] = &fileState{File: f}
 		}
-		if d.failed[f.Site] || d.settled([]cold.File{f}, due) || f.Kind >= 0 && d.Store.MissingUpTo(r.LastHeight) {
+		early := time.Now().Before(d.states[f].nextLook)
+		if early || d.failed[f.Site] || d.settled([]cold.File{f}, due) || f.Kind >= 0 && d.Store.MissingUpTo(r.LastHeight) {
 			continue
 		}
 		err := d.look(d.pacer, d.states[f], due, d.Wait)

@@ -35,6 +35,8 @@ type fileState struct {
 	verified time.Time // when a copy was last read back in full, after the wait
 	metFalse bool      // a copy was false, so new ones are read at once too
 
+	nextLook time.Time // no listing before then would change anything
+
 	lacking time.Time // since when there has been no such copy, or zero
 	puts    int
 	nextPut time.Time
@@ -55,7 +57,7 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 	if err != nil {
 		return err
 	}
-	f.listed, f.verified = false, time.Time{}
+	f.listed, f.verified, f.nextLook = false, time.Time{}, time.Time{}
 	for _, c := range f.candidates(copies) {
 		state := f.copies[c.Version]
 		ripe := time.Since(state.seen) >= wait
@@ -67,7 +69,7 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 		if state.isFalse() {
 			continue
 		}
-		f.listed, f.lacking = true, time.Time{}
+		f.listed, f.lacking, f.nextLook = true, time.Time{}, state.seen.Add(wait)
 		if readBack && ripe {
 			f.verified = time.Now()
 		}
@@ -76,7 +78,8 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 	if f.lacking.IsZero() {
 		f.lacking = time.Now()
 	}
-	if time.Since(f.lacking) < a.turn(f.File) || time.Now().Before(f.nextPut) {
+	if left := max(a.turn(f.File)-time.Since(f.lacking), time.Until(f.nextPut)); left > 0 {
+		f.nextLook = time.Now().Add(min(left, a.Wait/2))
 		return nil
 	}
 	return a.put(p, f)

@@ -27,6 +27,8 @@ type mender struct {
 	pacer  *pacer
 	doubts map[cold.File]*fileState // dropped files of which no good copy is known
 
+	probed time.Time // when a volume was last listed by chance
+
 	// A survey lists every dropped file. One begins at any sign of a loss, since losses come together, and at a start with two archives.
 	surveyed uint64 // the volumes from this one on are done
 	survey   time.Time
@@ -53,7 +55,10 @@ func (m *mender) search() error {
 	if dropped == 0 {
 		return nil
 	}
-	err := m.list(rand.Uint64N(dropped))
+	var err error
+	if time.Since(m.probed) >= m.Wait/2 {
+		m.probed, err = time.Now(), m.list(rand.Uint64N(dropped))
+	}
 	for i := 0; i < listingsPerRound/3 && m.surveyed > 0 && err == nil; i++ {
 		if err = m.list(m.surveyed - 1); err == nil {
 			m.surveyed--

@@ -75,8 +75,8 @@ func TestANodesKeyDestroysNothing(t *testing.T) {
 	c := put(t, b, "l/1.common", []byte("the true file"))
 	put(t, b, "l/1.common", []byte("junk"))
 	for what, err := range map[string]error{
-		"delete the version": server.Nodes.RemoveObject(ctx, s3test.Bucket, "north/l/1.common", minio.RemoveObjectOptions{VersionID: c.Version}),
-		"delete the name":    server.Nodes.RemoveObject(ctx, s3test.Bucket, "north/l/1.common", minio.RemoveObjectOptions{}),
+		"delete the version": server.Nodes.RemoveObject(ctx, s3test.Bucket, "north/l/1.common/0", minio.RemoveObjectOptions{VersionID: c.Version}),
+		"delete the name":    server.Nodes.RemoveObject(ctx, s3test.Bucket, "north/l/1.common/0", minio.RemoveObjectOptions{}),
 		"suspend versioning": server.Nodes.SuspendVersioning(ctx, s3test.Bucket),
 		"remove the policy":  server.Nodes.SetBucketPolicy(ctx, s3test.Bucket, ""),
 	} {
@@ -84,7 +84,7 @@ func TestANodesKeyDestroysNothing(t *testing.T) {
 			t.Errorf("a node could %s", what)
 		}
 	}
-	ok(t, server.Owner.RemoveObject(ctx, s3test.Bucket, "north/l/1.common", minio.RemoveObjectOptions{}))
+	ok(t, server.Owner.RemoveObject(ctx, s3test.Bucket, "north/l/1.common/0", minio.RemoveObjectOptions{}))
 	wantCopy(t, b, c, []byte("the true file"))
 
 	ok(t, server.Owner.SuspendVersioning(ctx, s3test.Bucket))
