@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -180,6 +182,7 @@ func (s *Store) reindex() error {
 	if _, err := s.index.last(allotted.start(), allotted.end()); err == nil {
 		return s.index.condemn(errors.New("it lacks volumes that were dropped"))
 	}
+	var trades []volume.Trade // of small volumes, which share a table and its syncs
 	for ; done < s.Base().Volumes; done++ {
 		x, closings, err := s.limits.recall(done)
 		if err != nil {
@@ -188,9 +191,17 @@ func (s *Store) reindex() error {
 		if err := s.enterVolume(x, closings); err != nil {
 			return err
 		}
+		trades = append(trades, x.Trades...)
+		if len(trades) < s.limits.checkpointWork && done+1 < s.Base().Volumes {
+			continue
+		}
+		if err := s.enterTrades(trades); err != nil {
+			return err
+		}
 		if err := s.index.set(indexed.start(), number(done+1)); err != nil {
 			return err
 		}
+		trades = trades[:0]
 	}
 	return s.index.flush()
 }
@@ -202,15 +213,20 @@ func (s *Store) enterVolume(x *volume.Index, closings []*ledger.Block) (err erro
 	for _, o := range x.Batches {
 		err = errors.Join(err, s.index.set(ordered.of(o.Batch), append(number(o.Height), o.Counted...)))
 	}
+	return err
+}
+
+func (s *Store) enterTrades(trades []volume.Trade) error {
+	slices.SortFunc(trades, func(a, b volume.Trade) int { return cmp.Compare(a.ID.Birth(), b.ID.Birth()) })
 	var buckets []coldBucket
-	for _, t := range x.Trades {
+	for _, t := range trades {
 		if len(buckets) == 0 || buckets[len(buckets)-1].birth != t.ID.Birth() {
 			buckets = append(buckets, coldBucket{birth: t.ID.Birth()})
 		}
 		b := &buckets[len(buckets)-1]
 		b.entries = append(b.entries, idEntry{tail(t.ID[4:]), t.Position})
 	}
-	return errors.Join(err, s.ids.hand(buckets))
+	return s.ids.hand(buckets)
 }
 
 // errUnindexed is the answer about any trade from a store that lacks the IDs of its dropped volumes.
