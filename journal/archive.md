@@ -81,9 +81,28 @@ Generated history: real blocks for 64 seats and 2 KB trades, repeated with new I
 
 The archives' sum is the files' sizes times ten for the common file and the seals, and times 73 for a seat's, since nine pools span two operators.
 
+The rest was run once each, on nine cores that others shared, with the machine's load average given.
+
+| Run | Result | Load |
+|---|---|---|
+| A wiped dealer of four, beside a liar, after 1,001 volumes of one trade each in folders (`make measure-archive`) | It voted in 2.3, 1.7 and 1.9 s | 65 to 115 |
+| 16 dealers and one Versity Gateway: the first read of a trade in each of 100 dropped volumes of 64 trades, by the SDK | p50 101 ms, p99 355 ms. Of 2,571 puts, 3 repeated a sibling's | 250 |
+| `blackout` at 0.04, with 64 dealers, 80 nodes, ten operators, volumes of 512 and rounds of 30 s, before snapshots | Passed. 22,477 acknowledged columns were read from the archives, which held 9,814 bytes a trade | up to 630 |
+| `siege` at 0.01, likewise | **Failed:** 20,344 of 23,105 were saved. No promise of safety was broken. It took 40 ms of CPU for a trade, or eight cores, and the workload is meant for 16 free ones. No run without archives was made beside it, so the cause is not shown | 200 to 630 |
+
+## What went wrong
+
+**Listing was the bottleneck.** With 64 nodes on one Versity Gateway, the best node dropped 58 volumes in three minutes, and reads had a p99 of 3.5 s. A thousand volumes' files shared
+a prefix, and that server lists a prefix by reading its folder. Each file now has its own. Nodes also listed ten times a wait while nothing could have changed, and a reading back expired after two
+waits, which in a trial is 6 s, so slow rounds did their work again. The three changes were made together, and were not timed apart. The run with 16 dealers came after them. One with 64 did not get
+through its saves, at a load average of 430.
+
+**A rebuild of the index synced a table for each volume.** On a disk with slow syncs, joining after 227 small volumes took over 50 s. Small volumes now share a table.
+
 ## What is left
 
 - Nothing of the sitting or the previous epoch is dropped, so a round of a year bounds nothing.
 - The IDs of all trades stay in the index. Dropping them needs dealers to refuse old births, which changes what members see.
+- The main number was not measured with archives on.
 - A joining node fetches every ID, so the time to join still grows with the trades.
 - The catalogue is in memory, at 150 bytes a volume: 90 MB for a year at the peak.
