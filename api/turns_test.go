@@ -67,3 +67,24 @@ func TestATurnLastsUntilItsConnectionIsReadDry(t *testing.T) {
 		}
 	})
 }
+
+// Anyone can keep a socket full, and would otherwise have the CPU while all others queue.
+func TestAFloodKeepsNoTurnForGood(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		turns, c := NewTurns(), arrive(NewConnections(), 1)
+		const wanted = 4
+		waits := 0
+		for range wanted * callsPerLink {
+			time.Sleep(turnLength)
+			before := c.turnEnds.Load()
+			c.Read(make([]byte, 100))
+			turns.await(c)
+			if c.turnEnds.Load() != before {
+				waits++
+			}
+		}
+		if waits != wanted {
+			t.Errorf("a connection waited for %d turns with the calls of %d full ones", waits, wanted)
+		}
+	})
+}

@@ -82,6 +82,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [power-loss](power-loss.md) | Losing unsynced writes from real processes, without root. |
 | [attacks-tried](attacks-tried.md) | Each attack on the design or the code, with its defence and the test that mounts it. |
 | [attacks-on-three-changes](attacks-on-three-changes.md) | An independent tester's attacks on the new waits, the spares and the consortium's decrees: a fork, a leak, and what held. |
+| [attacks-on-turns-and-second-batches](attacks-on-turns-and-second-batches.md) | A second tester's attacks: a flood that kept its turn, and what held. |
 | [attacks](attacks.md) | What a hostile review of the code broke, and what held. |
 | [ibft-attack](ibft-attack.md) | The same for the new ordering engine, its upgrade and the fetching of spares. |
 | [search](search.md) | A seeded search over whole clusters in simulated time: what it simulates, how liars are drawn, and how well a plan replays. |
