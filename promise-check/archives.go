@@ -52,7 +52,8 @@ func (p *play) requireHistory(promises string) {
 }
 
 // archivesAway takes every archive away through two handovers, as when a volume is not mounted. Saving goes on,
-// and no answer about old trades may be wrong. What the nodes have put in its place is gone when it returns.
+// and no answer about old trades may be wrong. The nodes make the folders anew and may drop
+// volumes into those, so the old files return beside the new. To delete these would be to lose every archive at once.
 func (p *play) archivesAway() {
 	p.awaitDrops()
 	e := p.record.begin(event{Op: "fault", Who: "archives"})
@@ -63,13 +64,8 @@ func (p *play) archivesAway() {
 	}
 	p.load.running.Go(func() { p.load.settle(event{From: 1}) })
 	p.requireHistory("")
-	restored := await(time.Minute, func() bool {
-		os.RemoveAll(archiveRoot()) // a node may be writing there
-		return os.Rename(archiveRoot()+".away", archiveRoot()) == nil
-	})
-	if !restored {
-		fatal("the archives could not be put back")
-	}
+	must(command(context.Background(), nil, "cp", "--archive", "--link", "--force", archiveRoot()+".away/.", archiveRoot()))
+	check(os.RemoveAll(archiveRoot() + ".away"))
 	p.record.end(e, nil)
 	p.requireHistory("B2 B7 B17 P55 P56")
 }

@@ -15,6 +15,8 @@ type logLine struct {
 	Height, Epoch, Round uint64
 }
 
+const lacksBlocks = "the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up"
+
 // logged returns the lines with a message that a node has logged from an offset on.
 func (p process) logged(offset int64, message string) (lines []logLine) {
 	for text := range bytes.Lines(p.logFrom(offset)) {
@@ -60,7 +62,9 @@ func (p *play) wipeUntilBack(dealers []process) {
 	p.record.end(e, nil)
 
 	for _, n := range b.victims {
-		if starts := n.logged(offsets[n.Name], "started"); len(starts) > 0 && starts[0].Height > 0 {
+		// A node that joins from a snapshot starts at that, but has first logged the height that its folder had.
+		starts := slices.Concat(n.logged(offsets[n.Name], lacksBlocks), n.logged(offsets[n.Name], "started"))
+		if len(starts) > 0 && starts[0].Height > 0 {
 			fatal("%s was wiped, and started at height %d", n.Name, starts[0].Height)
 		}
 	}
