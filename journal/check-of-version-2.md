@@ -4,7 +4,7 @@ A model that had written none of the system ran these on eight cores of a shared
 
 ## The promise check
 
-It had never been played whole on our own engine, escrow, abridged proposals or streams in parts. Each seed was played once, but for 13.
+It had never been played whole on our own engine, escrow, abridged proposals or streams in parts. Each seed was played once, but for 13 and 16, where the check itself was wrong.
 
 | Seed | Product | Dealers, trades a second | Scenes | Verdict |
 |---|---|---|---|---|
@@ -14,9 +14,22 @@ It had never been played whole on our own engine, escrow, abridged proposals or 
 | 1 | d155c83 | 7, 50 | The three of `make test-promises` | Held. |
 | 13 | d0a5498 | 7, 30 | The consortium's two | **Stopped, with two failed handovers, by the check's own fault.** `sealed dev handover` signs with the founding keys, so once those were retired it waited three minutes in vain. |
 | 13 | 510b459 | 7, 30 | The same, calling rounds by the authority's commands | Held. |
-| 14 | 4926e0f and later | 7, 80 | The archives' two | Held. |
+| 14 | About 485274a | 7, 80 | The archives' two | Held. |
 | 15 | 8352227 | 7, 60 | `churn` and the office's three, with shards | Held. |
-FINAL
+| 1799410768 | About 485274a | 16, 120, with archives and the market | 46, then the archives' two; cut short | **One limit missed,** and no wrong answer. See below. |
+| 16 | f0a3d8e | 7, 100, with archives | Wipes, archives and the consortium | **Incomplete.** A wiped node now joins from a snapshot, and the check took its start above height 0 for a wipe that had failed. |
+| 16 | f0a3d8e | The same | The same | **Stopped, with eight old trades unreadable, by the scene's own fault.** See below. |
+| 16 | b1206e6 | The same | The archives' and the consortium's four | LAST |
+
+**The long run missed a limit.** In `few-from-twins`, five wiped dealers did not vote within the check's 180 s. The one whose log was read took 206 s, for 11,500 blocks, with steady progress. That breaks B15, P29 and P51 by the judge's count.
+The load average was about 300, a second run shared the cores and the disk, and nodes could not yet join from a snapshot. It was not played again.
+
+That run was stopped after 38 minutes, for lack of time. Its record was judged against one node's order, so it had no last reads, audits or comparison of all nodes.
+638 statements and 494 inboxes were right, and saving resumed in time after all 23 outages. The cut left 591 trades of the last 10 s without a receipt, and ten in the order whose IDs were not yet recorded. The judge flagged those too, and two streams, of which the first went wrong at one of the ten.
+**So the nine scenes of the market have been played only at 7 dealers.**
+
+**`archives-away` first destroyed data itself.** While every archive was gone, the nodes made their folders anew, wrote a volume there, read it back and dropped it. The scene then deleted those folders, which lost that volume at every operator at once.
+No promise covers that, so it now puts the old files beside the new. The long run had the first form too. But the finding stands: a node does not refuse a folder that has vanished, as an unmounted volume does, and goes on dropping into its replacement.
 
 The rates are below the default of 200, to spare the disk. The new scenes are in [the check's README](../promise-check/README.md#the-market).
 
@@ -32,7 +45,7 @@ The rates are below the default of 200, to spare the disk. The new scenes are in
 | `make test-one-machine` | bc4afbf | Passed, with all 23,954 trades saved. |
 | The same command, keeping its results | d155c83, then bc4afbf | Both passed. Handovers beside slow disks took up to 14 and 15 s, and no second saved nothing. |
 | The ten scripts of the outside review | d155c83 | All exit with 0. |
-| Nine of them, without the audit's ten minutes | 8352227 | OUTSIDE |
+| Nine of them, without the audit's ten minutes | 8352227 | All exit with 0. |
 | `TestAThirdServesReadsAgainWithinItsEpoch` with `-returning-seats 64` | d541335 | Passed, for 21 dead and for 21 wiped. |
 | `make test-narrow` | 8352227 | Passed, in 6 to 25 s where 20 or 50 are allowed. |
 

@@ -145,4 +145,4 @@ An independent tester found that only stricter. A sound trial fails it only if 5
 ## The planted bugs, after the numbered fixes
 
 At 99049f3 and 356b2db the search found seven of its eight planted bugs. It did not find "a replaced dealer is never asked" in about seven minutes on a shared machine, and was stopped.
-Since the fix of bug 118 a node asks replaced nodes as a last resort, which that plant left in place. The plant now takes that out too. With that it was still not found, in 22 minutes on two cores, where it once took 16 trials. So `make test-search-planted` is not known to pass. Whether the search has grown weaker, or another fix has made this plant harmless, was not found out.
+Since the fix of bug 118 a node asks replaced nodes as a last resort, which that plant left in place. The plant now takes that out too. With that it was still not found, in 22 minutes on two cores, where it once took 16 trials. So `make test-search-planted` is not known to pass. Whether the search has grown weaker, or another fix has made this plant harmless, was not found out then. [Spares had made it harmless](check-of-version-2.md#two-planted-bugs-that-the-search-had-stopped-finding).
