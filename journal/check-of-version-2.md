@@ -19,7 +19,7 @@ It had never been played whole on our own engine, escrow, abridged proposals or 
 | 1799410768 | About 485274a | 16, 120, with archives and the market | 46, then the archives' two; cut short | **One limit missed,** and no wrong answer. See below. |
 | 16 | f0a3d8e | 7, 100, with archives | Wipes, archives and the consortium | **Incomplete.** A wiped node now joins from a snapshot, and the check took its start above height 0 for a wipe that had failed. |
 | 16 | f0a3d8e | The same | The same | **Stopped, with eight old trades unreadable, by the scene's own fault.** See below. |
-| 16 | b1206e6 | The same | The archives' and the consortium's four | LAST |
+| 16 | b1206e6 | The same | The archives' and the consortium's four | Held. |
 
 **The long run missed a limit.** In `few-from-twins`, five wiped dealers did not vote within the check's 180 s. The one whose log was read took 206 s, for 11,500 blocks, with steady progress. That breaks B15, P29 and P51 by the judge's count.
 The load average was about 300, a second run shared the cores and the disk, and nodes could not yet join from a snapshot. It was not played again.
