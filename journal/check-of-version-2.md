@@ -96,5 +96,5 @@ The withheld manifest now needs victims that change. A plan of that siege alone 
 ## Changes to tests
 
 The changes of others between d155c83 and d541335 were read as differences. None loosens a limit, a seed or a workload.
-`TestOnlyMembersWhoPutEachOtherOutWaitToConnect` went with the device that it tested. `TestLateAnswersNeverStarveARebuildOnASlowLink` has one seed under the race detector, and all 31 in `make test-seeds`.
+The test of a full gateway's pause before accepting went with that pause. `TestLateAnswersNeverStarveARebuildOnASlowLink` has one seed under the race detector, and all 31 in `make test-seeds`.
 The clients' traces were rewritten for a new rule, and were not checked line by line. Two plants had lost their places to other changes, and were moved.
