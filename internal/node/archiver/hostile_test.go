@@ -75,3 +75,24 @@ func TestANewArchiveCountsAsFilledOnlyOnceItIs(t *testing.T) {
 		r.open(mem, 0, second).wantWhole()
 	})
 }
+
+// A gateway gives a read up as soon as other dealers have answered, and asks more dealers when all are slow.
+func TestReadsThatAreGivenUpDoNotUndoEachOthersWork(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.start(0, b)
+		time.Sleep(settle)
+		m.stop()
+		reader := cold.NewReader(r.Genesis, m.catalogue, distant{b})
+		read := func(patience time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			_, err := reader.Unsealed(ctx, 1)
+			return err
+		}
+		if read(15*time.Millisecond) == nil || read(5*time.Millisecond) == nil {
+			t.Fatal("a table and a page take two requests")
+		}
+		ok(t, read(15*time.Millisecond))
+	})
+}

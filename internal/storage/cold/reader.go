@@ -119,15 +119,19 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 		if i < len(sites)-1 && !patient {
 			attempt, cancel = context.WithTimeout(ctx, siteTimeout)
 		}
-		var err error
-		if last.site != site || use(attempt, last.File) != nil {
+		err := errNoCopy
+		if last.site == site {
+			err = use(attempt, last.File)
+		}
+		// A read that was given up says nothing against the copy. Opening that again would add to the load of a slow archive.
+		if err != nil && attempt.Err() == nil {
 			err = r.trySite(attempt, site, v, k, use)
 		}
 		cancel()
 		if err == nil {
 			return nil
 		}
-		failures = errors.Join(failures, err)
+		failures = errors.Join(failures, err, ctx.Err())
 	}
 	return fmt.Errorf("the file %v of volume %d: %w", k, v.Number, failures)
 }
@@ -146,10 +150,11 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 	for i, c := range copies {
 		f, err := site.Open(ctx, v, k, c)
 		if err == nil {
-			err = use(ctx, f)
+			if err = use(ctx, f); err == nil || ctx.Err() != nil {
+				r.files.put(key, openFile{f, site}, (8+f.Pages())*bytesPerPageRef)
+			}
 		}
 		if err == nil {
-			r.files.put(key, openFile{f, site}, (8+f.Pages())*bytesPerPageRef)
 			return nil
 		}
 		// A copy that used up a whole read is passed over too, but not one that had only the rest of the time.
