@@ -71,7 +71,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [ci](ci.md) | Which tests can share a machine, and where the suite's time goes. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
-| [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: five faults, and what held. |
+| [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: six faults, and what held. |
 | [check-of-version-2](check-of-version-2.md) | The whole promise check on version 2, its market, lying sources of pieces, and why a planted bug had become harmless. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |
 | [vm-check](vm-check.md) | Node keys and recovery under true losses of power, and 600 nodes rekeying at the peak. |

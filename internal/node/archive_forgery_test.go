@@ -57,6 +57,7 @@ func TestAForgedArchiveOpensNoTradeToAStranger(t *testing.T) {
 	}
 	c.up().save(1)
 	trade := c.saved[0]
+	c.until(c.Nodes()[0], "had the block", func(s *remote.StatusReply) bool { return s.Height >= trade.Height })
 	reply, err := c.Remote(c.Nodes()[0]).Blocks(c.ctx, remote.BlocksRequest{Position: trade.Position, Manifests: true})
 	ok(t, err)
 	commitment := reply.Batches[0].Manifest.At(0)
