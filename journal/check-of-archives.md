@@ -45,7 +45,7 @@ had 23 drops and no join from a snapshot. False snapshots were attacked only by 
 ## Seen and left
 
 - **A join synced a table for each volume.** While the disk stalled, 227 small volumes took 110 s, where they had taken seconds. Its author has since had many small volumes indexed at once; that was not timed here.
-- **An empty mount point is an emptied archive.** The nodes refill it, on whatever disk lies beneath, and go on dropping. What they put there is hidden when the mount returns, and must be refilled again.
+- **An empty mount point** was first put down here as harmless, since this trial of it lost nothing. The promise check then lost a volume in that way ([bug 224](bugs/224-dropped-into-a-bare-mount-point.md)).
 - **A listing stops at 100,000 versions, the latest first.** So many from a bad sibling hide a true copy until the bucket's owner deletes them. (By reading.)
 - **Spares last by rounds, and volumes by epochs.** After two renewals a dealer may drop a batch's manifest, and can then no longer use its spares for that batch. The absent dealer needs t holders instead. (By reading.)
 - **A node that owes volumes heeds no write-off that is still to be ordered,** and does not list their positions as stuck. If more than f dealers owe volumes that no archive has, nobody can order the write-off. (By reading.)

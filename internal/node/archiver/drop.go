@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/node/recovery"
+	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
@@ -119,12 +121,67 @@ func (d *dropper) tend(r *volume.Record, files []cold.File, due bool) {
 	}
 }
 
+// checkContinuity fails unless some archive has the first and the last volume that were dropped. One that lacks them
+// may be a bare mount point, whose files are hidden when the mount returns. If it was only emptied, the
+// mender makes those two again, which shows that the other seats could also replace what is dropped now.
+func (d *dropper) checkContinuity() error {
+	dropped := d.Store.Base().Volumes
+	if dropped == 0 {
+		return nil
+	}
+	broken := make(map[*cold.Site]bool)
+	for _, n := range []uint64{0, dropped - 1} {
+		files, err := d.files(n)
+		if err != nil {
+			return err
+		}
+		for _, f := range files {
+			copies, err := f.Site.Copies(d.pacer.ctx, d.catalogue.At(n), f.Kind)
+			if err != nil {
+				return err
+			}
+			if len(copies) == 0 {
+				broken[f.Site] = true
+				d.suspect(f)
+			}
+		}
+	}
+	if len(broken) == len(d.Reader.Sites) {
+		return errors.New("the archive lacks volumes that were dropped, so nothing more is dropped until it has them again; is it mounted?")
+	}
+	return nil
+}
+
+// checkStillThere fails unless the copies that were read back, up to a volume, are listed even now.
+func (d *dropper) checkStillThere(last uint64) (failure error) {
+	for f, state := range d.states {
+		if f.Volume > last {
+			continue
+		}
+		copies, err := f.Site.Copies(d.pacer.ctx, d.catalogue.At(f.Volume), f.Kind)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(copies, func(c archive.Copy) bool { return state.copies[c.Version] != nil && state.copies[c.Version].sound }) {
+			delete(d.states, f)
+			failure = fmt.Errorf("%v: the file %v of volume %d has gone since it was read back", f.Site, f.Kind, f.Volume)
+		}
+	}
+	return failure
+}
+
 // drop moves the store's base to the end of a volume.
 func (d *dropper) drop(r *volume.Record) error {
 	for _, site := range d.Reader.Sites {
 		if err := site.Check(d.pacer.ctx); err != nil {
 			return err
 		}
+	}
+	if err := d.checkContinuity(); err != nil {
+		return err
+	}
+	if err := d.checkStillThere(r.Number); err != nil {
+		return err
 	}
 	// After this the catalogue is the only check on the archive, so a copy that has decayed is written again.
 	if _, err := d.catalogue.Mend(); err != nil {

@@ -96,3 +96,36 @@ func TestReadsThatAreGivenUpDoNotUndoEachOthersWork(t *testing.T) {
 		ok(t, read(15*time.Millisecond))
 	})
 }
+
+// A folder that is not mounted looks empty and takes files, which are hidden when the mount returns.
+// No other seat can supply them if every operator's was away.
+func TestNothingIsDroppedIntoABareMountPoint(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b, mem := newBucket(), disktest.NewMem()
+		r.fill(mem, 0)
+		m := r.open(mem, 0, b)
+		m.HotVolumes = 6
+		m.run()
+		time.Sleep(settle)
+		m.stop()
+		dropped := m.Store.Base().Volumes
+		if dropped == 0 || dropped >= droppable {
+			t.Fatalf("%d volumes were dropped at first", dropped)
+		}
+		mounted := b.copies
+		for n := dropped; n < m.catalogue.Len(); n++ { // as if these were packed while it was away
+			for _, k := range []volume.Kind{volume.Common, volume.Seals, 0} {
+				delete(mounted, m.catalogue.At(n).Name(r.Genesis.ID(), k))
+			}
+		}
+		b.copies = make(map[string][][]byte)
+		r.peersAway.Store(true)
+		m = r.open(mem, 0, b).run()
+		time.Sleep(settle)
+		m.wantDropped(dropped)
+
+		b.with(func() { b.copies = mounted })
+		time.Sleep(2 * settle)
+		m.wantWhole()
+	})
+}

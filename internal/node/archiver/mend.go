@@ -102,7 +102,8 @@ func (m *mender) round() (failure error) {
 	m.countLost()
 	defer m.countLost()
 	files := slices.SortedFunc(maps.Keys(m.doubts), func(a, b cold.File) int {
-		return cmp.Or(cmp.Compare(b.Volume, a.Volume), cmp.Compare(a.Kind, b.Kind))
+		// The first volume wraps around to go with the latest, since drops wait for both.
+		return cmp.Or(cmp.Compare(b.Volume-1, a.Volume-1), cmp.Compare(a.Kind, b.Kind))
 	})
 	failed, looks := make(map[*cold.Site]bool), 0
 	for _, f := range files {
