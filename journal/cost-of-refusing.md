@@ -2,7 +2,7 @@
 
 ## The problem
 
-After [the collapse](collapse.md) was cured, the scenes `cpu` and `fivefold` and `TestOverload` still missed 80% of the capacity. **`fivefold` now passes, narrowly. The other two still fail.** [A later entry](turns-and-fallbacks.md) cures them.
+After [the collapse](collapse.md) was cured, the scenes `cpu` and `fivefold` and `TestOverload` still missed 80% of the capacity. **`fivefold` now passes, narrowly. The other two still fail.** [A later entry](turns-and-fallbacks.md) finds their cause.
 
 Every figure here is from one run, on eight cores that were set aside on a machine whose load average was 55 to 400. The capacity of `cpu` came out as 2,299 with four cores and 3,944 with eight.
 Differences of a few percent mean nothing, and several changes were measured only together.

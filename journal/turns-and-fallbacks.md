@@ -49,6 +49,7 @@ The figure is receipts times that loop's time, as a share of the same product at
 | A member that holds no place may overfill the window fourfold | No gain, in one run |
 | Proofs at most once a second | 62%. Members hedged on the proof, at gateways that looked prompt |
 | The window closes for a wait of over 2 s for turns | 56%, in a run that lost 18% to page faults. It refused everyone just as the overload began. It now does so from 3 s |
+| A turn of 30 ms, whatever the connection still held | **It collapsed `TestOverload`, to 19%.** A few connections with hundreds of calls each hid their backlog in their sockets, so nothing was refused, and calls were served after their 15 s. The scenes' many small connections had not shown it. A turn now lasts until the socket is read dry |
 | The window never closes below what the dealers carry, whatever that wait | At five times the capacity turns took 7 s, and members dialled with no mark |
 
 I first guessed that the window was simply too small, and spent nine settings on it. The time of the acks beside the dealers' idle CPU had shown the cause all along.
@@ -56,7 +57,27 @@ A step to just the capacity, with no overload at all, saved only 55% in its firs
 
 ## Where it stands
 
-The scenes are being played again.
+**The collapse is gone, but 80% is not held with slack.** These are all the whole runs, in order, on a machine whose other cores had a load average of 40 to 430. *Early* is the build whose turns lasted only 30 ms.
+
+| Test | Build | Worst 10 s, of the capacity | Also |
+|---|---|---|---|
+| `cpu` | Early | 87%: passes | Every trade was saved, and no read failed |
+| `cpu` | Last | **75%: fails** | The later windows had 71 to 102% for each 5 s. Members still dialled about 500 times a second |
+| `fivefold` | Early | **77%: fails** | Look-ups of recent trades flooded the link whenever rations lapsed |
+| `fivefold` | Last, in which they yield as reads do | 84%: passes | 105 to 119% after the first 10 s. 10,991 of 26,040 reads failed |
+| `twice-no-roster` | Early | 113%: passes | |
+| `dip`, `dip-no-roster` | Early, on four cores | Pass | 3,872 and 3,510 new connections |
+| `dead`, `slow` | Early, on four cores | Pass | Worst p99s of 1.2 s |
+| `twice` | Last, on five cores | 89%: passes | No read failed |
+| `flood`, `silent`, `calm-no-roster` | Last, on five cores | Pass | |
+| `make test-overloads` | Last | Passes | |
+| `twice-no-roster`, `dip`, `dip-no-roster` | Last, and a turn ends after 512 calls; on five cores and three | 110%, and all pass | No other test here has run with that bound |
+
+`TestOverload` **still fails**, in its small form of 16 dealers on one core. It saved 81% and 77% of its best, against 73% before.
+It now also misses a limit that it had met: 1.1% and 2.4% as many attempts ended as `unavailable` as were told when to return, where 1% is allowed.
+I guessed that those were trades sent twice, whose receipts queued with look-ups, and mended that between the two runs. It did not help. Calls that reach their 15 s are the next suspect.
+
+None of these fails every time on every machine, so no test is marked as expected to fail.
 
 **A burst.** 3,000 members each submit at the same instant, three times, to the cluster of `cpu`. That is about a second of its capacity, as 40,000 are on the grid. One run of each:
 
@@ -64,6 +85,8 @@ The scenes are being played again.
 |---|---|---|---|
 | d155c83d | 2.9, 2.0, 2.2 s | 1,683 | 10,780 |
 | With fallbacks and turns | 1.6, 1.3, 1.5 s | 20 | 9,053 |
+
+On the grid, with the early build, `burst` had a worst p99 of 2.7 s, against 5.1 before and a limit of 3. That is one run, and other work had landed too.
 
 **Real clients on one machine.** These are 40,000 clients that trade by name, and 64 dealers, on 32 idle EPYC cores without IFMA. The workload is `peak`, with 5 or 15 s after its ramp. The builds took turns. The new one also has other work on speed.
 
@@ -81,4 +104,4 @@ The scenes are being played again.
 - Where CPU binds, a quiet member now waits its turn with the busy ones: 1 to 3 s for the proof, and as long again for the trade.
 - While the other gateways are overloaded too, a member whose gateway hangs gets to another after 8 s, and one whose gateway falsely says `overloaded` after 25 s. Their next calls go straight there.
 - A browser cannot mark a connection, so its hedges cost what they did.
-- In `fivefold` about half of the reads fail, and so do 59% of the trades. Both are still waiting when the load ends. Reads get an eighth of the trades' rate, against a tenth in calm, and any more would come out of the trades.
+- In `fivefold` 42% of the reads fail, and so do 59% of the trades. Both are still waiting when the load ends. Reads get an eighth of the trades' rate, against a tenth in calm, and any more would come out of the trades.

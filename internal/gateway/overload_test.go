@@ -245,3 +245,20 @@ func TestAGatewayThatIsShortOfCPURefusesTradesLast(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReceiptOfATradeThatWasSentTwiceDoesNotYield(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		id, _ := r.trade(0)
+		live := r.gateway.Load()
+		g := &gateway{limiters: newLimiters(nil), recent: live.recent}
+		g.sitting.Store(live.sitting.Load())
+		g.limiters.trades.Ration(true)
+		g.limiters.adjustQueues(0, time.Now())
+		ctx, began := context.WithValue(r.ctx, visitKey{}, &visit{member: new(account)}), time.Now()
+		for range 100 {
+			if _, err := g.duplicate(ctx, id); err != nil || time.Since(began) > 0 {
+				t.Fatalf("after %v: %v", time.Since(began), err)
+			}
+		}
+	})
+}
