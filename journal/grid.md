@@ -112,3 +112,8 @@ In the seventh cluster's second handover, with that machine less late, the p99 o
 **`burst` met its limit on the p99,** and its slowest trade took 3.06 s, against the aim of all within 3 s.
 
 **At twice the peak it saves about 35,000 a second,** which is 83% of the 42,246 in its best window. The worst 10 s had 67%. In that window one height took 2.3 s, over at least four rounds that timed out at a quarter of a second. So the stall is failed honest turns on saturated machines.
+
+## The question of the eighth cluster, written before it
+
+Gateways now give new calls only the CPU that batches leave, nodes can archive, and committees name the authority. Does `peak` still hold 1 s after all that, in one site and across three that are 40 ms apart?
+`complaint_storm`, `slow_dealer` and `lockers` have never run at full size on this engine, and `dead_third` has not run with one dealer a machine. Both runs of `two_handovers` measured a load machine. No one machine carries these rates.
