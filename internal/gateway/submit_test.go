@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
@@ -13,26 +14,29 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
+// In real time, a machine that stalls the dealers would rightly have the gateway refuse some of so many trades.
 func TestTradesTakeDistinctPositionsAndNameNoMember(t *testing.T) {
-	r := newRig(t, 7)
-	var outcomes []outcome
-	for i := range 300 {
-		outcomes = append(outcomes, r.submit(r.client, i%rigMembers, r.split(r.draft(i%rigMembers))))
-	}
-	positions := map[uint64]bool{}
-	for _, o := range outcomes {
-		positions[r.saved(o)] = true
-	}
-	if len(positions) != 300 || !positions[1] || !positions[300] {
-		t.Errorf("300 trades took %d positions", len(positions))
-	}
-	r.until(r.client, "every place is free again", func(s *api.StatusResponse) bool { return s.Unsaved == 0 && s.Position == 300 && s.Ready })
-	r.with(func() {
-		for _, keys := range r.members {
-			if a := keys.Address(); bytes.Contains(r.heard, a.Sign[:]) || bytes.Contains(r.heard, a.Read[:]) || bytes.Contains(r.heard, []byte("member-")) {
-				t.Error("a dealer was told who a member is")
-			}
+	simulate(t, 7, func(t *testing.T, r *rig) {
+		var outcomes []outcome
+		for i := range 300 {
+			outcomes = append(outcomes, r.submit(r.client, i%rigMembers, r.split(r.draft(i%rigMembers))))
+			time.Sleep(time.Millisecond) // so that they span several batches
 		}
+		positions := map[uint64]bool{}
+		for _, o := range outcomes {
+			positions[r.saved(o)] = true
+		}
+		if len(positions) != 300 || !positions[1] || !positions[300] {
+			t.Errorf("300 trades took %d positions", len(positions))
+		}
+		r.until(r.client, "every place is free again", func(s *api.StatusResponse) bool { return s.Unsaved == 0 && s.Position == 300 && s.Ready })
+		r.with(func() {
+			for _, keys := range r.members {
+				if a := keys.Address(); bytes.Contains(r.heard, a.Sign[:]) || bytes.Contains(r.heard, a.Read[:]) || bytes.Contains(r.heard, []byte("member-")) {
+					t.Error("a dealer was told who a member is")
+				}
+			}
+		})
 	})
 }
 
