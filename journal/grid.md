@@ -117,3 +117,27 @@ In the seventh cluster's second handover, with that machine less late, the p99 o
 
 Gateways now give new calls only the CPU that batches leave, nodes can archive, and committees name the authority. Does `peak` still hold 1 s after all that, in one site and across three that are 40 ms apart?
 `complaint_storm`, `slow_dealer` and `lockers` have never run at full size on this engine, and `dead_third` has not run with one dealer a machine. Both runs of `two_handovers` measured a load machine. No one machine carries these rates.
+
+## The eighth cluster
+
+It ran 88e613a, took 113 core-hours, and was given back after five of its ten runs, because its hosts had come to take half of several machines' CPU. No check found a violation, and no read failed.
+
+| Workload | Saved | Median, ms | Worst p99, ms | Late, ms | Longest gap, ms | Settlement lag, ms | Most that a host took of a late load machine |
+|---|---|---|---|---|---|---|---|
+| [`peak`](reports/many-machines/eighth-peak.json) | all | 396 | 5,176 | 2,007 | 332 | 4,676 | 40% |
+| [`complaint_storm`](reports/many-machines/eighth-complaint-storm.json) | all | 368 | 1,236 | 42 | 470 | 2,083 | 10% |
+| [`slow_dealer`](reports/many-machines/eighth-slow-dealer.json) | all | 293 | **554** | 11 | 367 | 742 | |
+| [`lockers`](reports/many-machines/eighth-lockers.json) | 98.0% | 5,169 | endless | 38,456 | 7,195 | 3,436 | 56% |
+| `two_handovers` | No report: three load machines were not warm in time | | | | | | |
+
+**`peak` measured two load machines,** which ran up to 4.3 s late until second 23. `slow_dealer`, at the same load five minutes later, is the better figure for this code.
+Its check exited with 1 all the same: the machines named different proposers for the pause. One dealer of the 64 did stop answering for those 20 s.
+
+**`lockers` found a loop in ordering,** which the late load machines do not explain. The liars began at second 15. The next three heights took 7, 15 and 12 rounds or more, at waits of 0.2 to 0.3 s.
+From then on the least wait stood at 1 s, and a block came every 3 to 4 s, with some 50,000 trades. A batch's acks took 0.3 s, and its block 4 s.
+The likely loop is this. A late block is large, a large block makes every honest step slow, the waits follow those steps, and so each liar's turn makes the next block later. With 21 lying, every step also needs the slowest machine, and two had lost half of their cores.
+It was not reproduced on one machine, and the longest row of liars was not recorded. The cure to try is a round whose cost does not grow with its trades, as [the siege](slowest-dealer.md#what-is-left) also suggests.
+
+## The question of the ninth cluster, written before it
+
+The eighth left `peak`, `two_handovers`, three sites and `dead_third` with one dealer a machine unanswered. Does `lockers` fall into that loop on machines that keep their cores?

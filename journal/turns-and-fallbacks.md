@@ -41,6 +41,8 @@ The figure is receipts times that loop's time, as a share of the same product at
 
 ## What failed
 
+[A patch on d155c83](prototypes/overload-trials.patch) has the first trials' settings, and the scripts that played them.
+
 | Tried | What happened |
 |---|---|
 | A slack of 1.2 or 1.8 s for the window | Medians of 59% and 58% against 73%, in five or six runs each on a 32-core machine that played four at once. The load there was 3.6 times the capacity |
