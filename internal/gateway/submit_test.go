@@ -17,10 +17,16 @@ import (
 // In real time, a machine that stalls the dealers would rightly have the gateway refuse some of so many trades.
 func TestTradesTakeDistinctPositionsAndNameNoMember(t *testing.T) {
 	simulate(t, 7, func(t *testing.T, r *rig) {
-		var outcomes []outcome
+		var splits []*share.Split
 		for i := range 300 {
-			outcomes = append(outcomes, r.submit(r.client, i%rigMembers, r.split(r.draft(i%rigMembers))))
-			time.Sleep(time.Millisecond) // so that they span several batches
+			splits = append(splits, r.split(r.draft(i%rigMembers)))
+		}
+		var outcomes []outcome
+		for i, split := range splits {
+			outcomes = append(outcomes, r.submit(r.client, i%rigMembers, split))
+			if i%50 == 49 { // fifty race at a time, and the bursts span several batches
+				time.Sleep(50 * time.Millisecond)
+			}
 		}
 		positions := map[uint64]bool{}
 		for _, o := range outcomes {
