@@ -141,3 +141,24 @@ It was not reproduced on one machine, and the longest row of liars was not recor
 ## The question of the ninth cluster, written before it
 
 The eighth left `peak`, `two_handovers`, three sites and `dead_third` with one dealer a machine unanswered. Does `lockers` fall into that loop on machines that keep their cores?
+
+## The ninth cluster
+
+It ran 3cab470, whose product differs from 88e613a's by one unused function, and took 113 core-hours. Every trade was saved, no check found a violation, and no read failed.
+
+| Workload | Median, ms | Worst p99, ms | Late, ms | Longest gap, ms | Settlement lag, ms | Nodes' and gateways' µs a trade |
+|---|---|---|---|---|---|---|
+| [`peak`](reports/many-machines/ninth-peak.json) | 303 | **897** | 43 | 331 | 6,315 | 4,445 |
+| [`two_handovers`](reports/many-machines/ninth-two-handovers.json) | 416 | 2,440 | 93 | 747 | 5,621 | 5,127 |
+| [`lockers`](reports/many-machines/ninth-lockers.json) | 626 | **1,911** | 128 | 1,429 | 3,734 | 4,161 |
+| [`dead_third`](reports/many-machines/ninth-dead-third-whole-pools.json), whole pools | 562 | **1,259** | 79 | 514 | 2,333 | 3,936 |
+| [`peak`](reports/many-machines/ninth-peak-three-sites.json), three sites 40 ms apart | 622 | 1,745 | 99 | 291 | 1,635 | 3,819 |
+
+**Settlement missed its 5 s twice.** Its machine lost 3.9 of its eight cores to the host during `peak`, on average. On the eighth cluster it was 0.7 s behind under the same load.
+
+**`lockers` kept up here,** with little to spare. So the loop of the eighth needs slow machines to start it, and nothing ends it once it has begun.
+
+**A handover is noticed at the load's machines.** Ordering paused for 85 and 140 ms, and a batch's stages stayed near 0.2 s in the second of the first closing. But the load began trades up to 1.5 s late then, on machines that hold 3,333 controllers each,
+and 8,551 trades met `stale_epoch`. What those controllers were computing was not profiled. The second closing had a p99 of 1.3 s in its worst second.
+
+**Across three sites the median doubles,** to 622 ms, so the aim of a p99 of 700 ms is out of reach for a trade that takes this many round trips. Hosts also took a quarter to a third of two late load machines.

@@ -110,3 +110,5 @@ On the grid, with the early build, `burst` had a worst p99 of 2.7 s, against 5.1
 
 **A quiet gateway can refuse a small burst.** `TestTradesTakeDistinctPositionsAndNameNoMember` twice had one of its 300 trades refused on a crowded machine, and 18 runs on one starved core did not repeat that. It now runs in simulated time, in bursts of 50.
 By reading, a quiet gateway's rate is near zero, so half a second of partial answers closes its window below what is in use. The SDKs retry, and it was left.
+
+**The whole of `make test-collapse` at 3cab470,** once: eleven scenes passed, with 88% in `fivefold`, 93% in `twice` and 116% in `twice-no-roster`. `cpu` failed with 73%, in its first 10 s, and then rose to the capacity. Other tests ran beside it for part of the time.
