@@ -51,6 +51,10 @@ The rates are below the default of 200, to spare the disk. The new scenes are in
 
 Nothing was changed for `make test-one-machine`. [Its last failure](bugs/178-an-erasure-waited-for-the-last.md) had half of the cores that it asks for, and a cross-check that has since been corrected. That run's block of 52 s did not come back, and is still unexplained. The full size was not played.
 
+**At 8104c29 `make test-one-machine` failed,** in one run on an idle machine, and was not repeated. All 23,954 trades were saved, and no erasure was late. But P12 lacked evidence: two dealers' keys of epoch 3 "were never seen".
+The one that it names had a slow disk, missed that handover, and then passed through the whole epoch in 50 ms without voting. So it probably never held such keys. `check/erasure.go` expects keys at every seat that is not `Keyless`, and under escrow none is.
+The check should ask whether the seat's offer was ordered. That was not changed. Nine of the ten outside scripts were run again at that commit, and exit with 0.
+
 ## Lying and slow sources
 
 Nobody had attacked [streams in parts](streams-in-parts.md) or [the bulk catch-up](bulk-catch-up.md). These ran at d155c83, in simulated time, once each, and were not kept as tests. **No answer was wrong.**

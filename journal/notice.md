@@ -44,3 +44,8 @@ handshakes took 17% of the CPU, proving new keys on old links 10%, and applying 
 
 Two things are open. Offers could go to a few dealers, or through gateways, whose links exist. And three of the four runs with handovers on a full machine had 6 to 7.5 s without a block, as Keying took that long.
 The cause was not found. It occurs with and without the notice, and not in the third setting.
+
+## At 8104c29
+
+One pair of runs on an idle machine, at 1,000 trades a second, with the flags above. Every trade was saved. Ordering paused for 200 and 128 ms, and 148 trades met `stale_epoch`.
+The worst p99 was 1,367 ms, against 362 without handovers. So the pause meets its 300 ms, and the p99 still misses its margin of 500 ms. The rest was not traced.
