@@ -122,7 +122,7 @@ func (d *Director) group(ctx context.Context, f *fault) ([]devnet.Process, error
 		nodes = dealers(d.ledger.sight().Committee)
 	case workload.Proposer:
 		// A block that is just out leaves the most time before the next. An idle ledger has none.
-		_ = d.ledger.await(ctx, 2*blockWait, "a block", func(s *sight) bool { return s.Tip.TimeMs > uint64(due.UnixMilli()) })
+		d.ledger.awaitBlockAfter(ctx, due)
 		nodes = d.ledger.sight().proposersAfter(due)
 	case workload.Outgoing:
 		s := d.ledger.sight()

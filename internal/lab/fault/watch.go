@@ -29,6 +29,7 @@ type watcher struct{ latest atomic.Pointer[sight] }
 type sight struct {
 	*ledger.State
 	current bool // it has once been as far as a node that had caught up
+	idle    bool // the last node to answer had no block to add
 	recent  []turn
 	draws   []drawing
 }
@@ -75,8 +76,9 @@ func (w *watcher) pull(ctx context.Context, from remote.Node) bool {
 		}
 	}
 	s.current = s.current || reply.CaughtUp && s.Tip.Height >= reply.Tip
+	s.idle = len(reply.Blocks) == 0
 	w.latest.Store(&s)
-	return len(reply.Blocks) > 0
+	return !s.idle
 }
 
 func (s *sight) add(b *ledger.Block) error {
@@ -128,6 +130,15 @@ func (s *sight) proposersAfter(t time.Time) (nodes []committee.Node) {
 }
 
 func (w *watcher) sight() *sight { return w.latest.Load() }
+
+// awaitBlockAfter returns once it has seen a block later than t, or that none is coming.
+// It waits longer while it is only behind, since every machine must see the same block.
+func (w *watcher) awaitBlockAfter(ctx context.Context, t time.Time) {
+	seen := func(s *sight) bool { return s.Tip.TimeMs > uint64(t.UnixMilli()) }
+	if w.await(ctx, 2*blockWait, "a block", seen) != nil {
+		_ = w.await(ctx, 10*blockWait, "a block", func(s *sight) bool { return seen(s) || s.idle })
+	}
+}
 
 func (w *watcher) await(ctx context.Context, patience time.Duration, what string, done func(*sight) bool) error {
 	return until(ctx, patience, what, func() bool { return done(w.sight()) })
