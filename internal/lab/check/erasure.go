@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/lab/history"
+	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/vigil"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 const (
@@ -84,8 +86,7 @@ func (o *Order) erasuresOf(s *Suspect, looks []vigil.Look, erasures []history.Er
 	}
 	for epoch := range uint64(len(erasures)) {
 		e, stay := &erasures[epoch], vigil.StayOf(epoch, looks, s.LostDisk)
-		keyed := slices.ContainsFunc(o.Committees[epoch].Seats, func(seat committee.Seat) bool { return seat.Name == s.Name && !seat.Keyless() })
-		keyed = keyed && !slices.Contains(s.Usurped, epoch)
+		keyed := o.keyed(s, epoch, stay)
 		e.SlowestSecrets = max(e.SlowestSecrets, stay.SecretsOverstayed)
 		if stay.Overstayed > e.Slowest {
 			e.Slowest, e.SlowestNode = stay.Overstayed, s.Name
@@ -111,4 +112,20 @@ func (o *Order) erasuresOf(s *Suspect, looks []vigil.Look, erasures []history.Er
 			e.Timed++
 		}
 	}
+}
+
+// keyed reports whether a node is known to have held a seat's keys in an epoch. A winner whose offer was
+// ordered in time did. An absent one makes its keys only if it returns within the epoch, so it counts
+// once they were seen, or it voted or acknowledged with them.
+func (o *Order) keyed(s *Suspect, epoch uint64, stay vigil.Stay) bool {
+	c := o.Committees[epoch]
+	seat := slices.IndexFunc(c.Seats, func(seat committee.Seat) bool { return seat.Name == s.Name })
+	if seat < 0 || c.Seats[seat].Keyless() || slices.Contains(s.Usurped, epoch) {
+		return false
+	}
+	voted := func(b *ledger.Block) bool { return b.Header.Epoch == epoch && b.Seal.Seats.Has(seat) }
+	acknowledged := func(life tap.Life) bool {
+		return slices.ContainsFunc(life.Acks, func(a tap.Ack) bool { return a.Epoch == epoch })
+	}
+	return stay.Held || !c.Absent().Has(seat) || slices.ContainsFunc(o.Sealed, voted) || slices.ContainsFunc(s.Lives, acknowledged)
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/vigil"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // life returns a look for each second of a life: s if the node sits in epoch 0, k if
@@ -79,6 +81,47 @@ func TestErasureIsHeldToItsDeadline(t *testing.T) {
 		}
 		var f Findings
 		order.erasuresOf(s, slices.Concat(life(10, c.first), life(20, c.second)), erasures, &f)
+		if got := strings.Join(f.List(), "\n"); !strings.HasPrefix(got, c.want) || c.want == "" && got != "" || erasures[0].Timed != c.timed {
+			t.Errorf("%s: got %q and %+v, want %q", name, got, erasures[0], c.want)
+		}
+	}
+}
+
+// A winner that missed its handover may pass through the epoch with no keys at all. That excuses nothing else.
+func TestAnAbsentWinnerOwesEvidenceOnlyOfKeysThatItHad(t *testing.T) {
+	share := new(group.Point).BaseMul(new(group.RandomScalar(rand.Reader))).Encode()
+	for name, c := range map[string]struct {
+		life           string
+		offered        bool
+		votes, acksFor []uint64 // epochs
+		want           string
+		timed          int
+	}{
+		"it never returned":      {life: "eeg"},
+		"it returned afterwards": {life: "eeg", votes: []uint64{1}, acksFor: []uint64{1}},
+		"it had offered":         {life: "eeg", offered: true, want: erasureUnseen},
+		"it voted":               {life: "eeg", votes: []uint64{0}, want: erasureUnseen},
+		"it acknowledged":        {life: "eeg", acksFor: []uint64{0}, want: erasureUnseen},
+		"it erased in time":      {life: "eessrrg", timed: 1},
+		"its keys went late":     {life: "eesskkkkkrg", want: erasedLate},
+		"its shares went late":   {life: "eess" + strings.Repeat("r", 15) + "g", want: erasedLate},
+		"its journal ends early": {life: "eee", want: erasureUnseen},
+	} {
+		dealers := &committee.Committee{Vault: []group.Encoded{share}, Seats: []committee.Seat{{Node: committee.Node{Name: "n0"}, Delivery: share}}}
+		if c.offered {
+			dealers.Seats[0].Delivery = group.Encoded{1}
+		}
+		order := &Order{Committees: []*committee.Committee{dealers}, Sealed: []*ledger.Block{{}, {Header: ledger.Header{Epoch: 1}}}}
+		for _, epoch := range c.votes {
+			order.Sealed[epoch].Seal.Seats.Add(0)
+		}
+		s := &Suspect{Name: "n0", Sound: true, Lives: []tap.Life{{Start: time.Unix(0, 10)}}}
+		for _, epoch := range c.acksFor {
+			s.Lives[0].Acks = append(s.Lives[0].Acks, tap.Ack{Epoch: epoch})
+		}
+		var f Findings
+		erasures := make([]history.Erasure, 1)
+		order.erasuresOf(s, life(10, c.life), erasures, &f)
 		if got := strings.Join(f.List(), "\n"); !strings.HasPrefix(got, c.want) || c.want == "" && got != "" || erasures[0].Timed != c.timed {
 			t.Errorf("%s: got %q and %+v, want %q", name, got, erasures[0], c.want)
 		}
