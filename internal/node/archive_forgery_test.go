@@ -52,6 +52,8 @@ func rewrite(t *testing.T, path string, change func(value []byte) []byte) bool {
 // Dealers admit a reader by its tag in the manifest. Here one host of all the archives puts a stranger's tag in.
 func TestAForgedArchiveOpensNoTradeToAStranger(t *testing.T) {
 	c, dir := newCluster(t, 4, 4), t.TempDir()
+	_, err := archive.CreateFolder(disk.OS, dir)
+	ok(t, err)
 	c.archive = func(devnet.Process) archiver.Options {
 		return archiver.Options{Archives: []archive.Archive{archive.NewFolder(disk.OS, dir)}, VolumeTrades: 1, HotVolumes: 1, Wait: 200 * time.Millisecond}
 	}

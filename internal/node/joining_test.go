@@ -69,6 +69,10 @@ type joinRig struct {
 
 func newJoinRig(t *testing.T) *joinRig {
 	r := &joinRig{cluster: newCluster(t, 4, 4), archives: t.TempDir()}
+	for _, p := range r.Nodes() {
+		_, err := archive.CreateFolder(disk.OS, filepath.Join(r.archives, p.Name))
+		ok(t, err)
+	}
 	r.archive = func(p devnet.Process) archiver.Options {
 		folder := archive.NewFolder(disk.OS, filepath.Join(r.archives, p.Name))
 		return archiver.Options{Archives: []archive.Archive{folder}, VolumeTrades: 1, HotVolumes: 2, Wait: 200 * time.Millisecond}

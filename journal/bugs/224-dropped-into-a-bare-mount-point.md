@@ -10,6 +10,6 @@
 
 **Fix.** Before a drop, one of a node's archives must list the first and the last volume that the node has dropped. An emptied archive passes once the other seats have refilled those two, which the mender does first. The copies that were read back must then still be listed, since the mount may have returned meanwhile.
 
-A node that has never dropped anything cannot tell a bare mount point from a new archive. And if no seat can supply those two volumes, the node keeps everything from then on, and raises `SealedArchiveBacklog`.
+That left the first drop open ([bug 225](225-first-drop-into-a-bare-mount-point.md)). If no seat can supply those two volumes, the node keeps everything from then on, and raises `SealedArchiveBacklog`.
 
 **Tests.** `TestNothingIsDroppedIntoABareMountPoint`.

@@ -23,6 +23,7 @@ func TestHistoryOfFormatVersion1MovesToAnArchive(t *testing.T) {
 		for i := range histories {
 			config := fmt.Sprintf("run/processes/n%d/config.toml", i)
 			settings := fmt.Sprintf("archives = ['../../../archive/%d']\nvolume_trades = 1\nhot_volumes = 1\ndrop_wait_seconds = 1\n", i%4)
+			run(t, "install", "-D", "/dev/null", fmt.Sprintf("archive/%d/sealed-archive", i%4))
 			check(t, os.WriteFile(config, []byte(settings+file(t, config)), 0o600))
 		}
 		run(t, "sealed", "dev", "start", "--dir", "run")

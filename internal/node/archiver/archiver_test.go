@@ -51,7 +51,7 @@ func TestSiblingsPutEachFileOnceAndAllDrop(t *testing.T) {
 
 func TestANodeWhoseSiblingsAreDownPutsEverything(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
-		m := r.start(5, archive.NewFolder(disktest.NewMem(), "/archive"))
+		m := r.start(5, labelled(t, disktest.NewMem()))
 		time.Sleep(settle)
 		m.wantWhole()
 		state, err := recovery.Load(m.Store, r.Genesis)
@@ -254,6 +254,7 @@ func TestPowerIsLostAtEveryWriteOfTheNodeAndItsFolder(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		mem := disktest.NewMem()
 		r.fill(mem, 0)
+		labelled(t, mem)
 		var mu sync.Mutex
 		var crashes []*disktest.Mem
 		fsys := disktest.Intercept(mem, func(op, path string, do func() error) error {

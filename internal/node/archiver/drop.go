@@ -122,7 +122,7 @@ func (d *dropper) tend(r *volume.Record, files []cold.File, due bool) {
 }
 
 // checkContinuity fails unless some archive has the first and the last volume that were dropped. One that lacks them
-// may be a bare mount point, whose files are hidden when the mount returns. If it was only emptied, the
+// may be the wrong one, whose files are left behind when the mistake is mended. If it was only emptied, the
 // mender makes those two again, which shows that the other seats could also replace what is dropped now.
 func (d *dropper) checkContinuity() error {
 	dropped := d.Store.Base().Volumes
@@ -173,7 +173,7 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 // drop moves the store's base to the end of a volume.
 func (d *dropper) drop(r *volume.Record) error {
 	for _, site := range d.Reader.Sites {
-		if err := site.Check(d.pacer.ctx); err != nil {
+		if err := site.CheckLasting(d.pacer.ctx); err != nil {
 			return err
 		}
 	}

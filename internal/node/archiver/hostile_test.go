@@ -129,3 +129,27 @@ func TestNothingIsDroppedIntoABareMountPoint(t *testing.T) {
 		m.wantWhole()
 	})
 }
+
+func labelled(t *testing.T, fsys *disktest.Mem) *archive.Folder {
+	folder, err := archive.CreateFolder(fsys, "/archive")
+	ok(t, err)
+	return folder
+}
+
+// Before its first drop a node has no volume by which to know its archive.
+func TestAFirstDropWaitsForTheMount(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		fsys := disktest.NewMem()
+		folder := labelled(t, fsys)
+		ok(t, fsys.RemoveAll("/archive"))
+		r.peersAway.Store(true)
+		m := r.start(0, folder)
+		time.Sleep(settle)
+		m.wantDropped(0)
+
+		ok(t, fsys.RemoveAll("/archive"))
+		labelled(t, fsys)
+		time.Sleep(2 * settle)
+		m.wantWhole()
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/archive/s3"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -81,6 +82,17 @@ func (a Archiving) prepare() error {
 		return code.BadConfig.Errorf("archive: %v: %v", archives[0], err)
 	}
 	return nil
+}
+
+// label does what an operator must before its nodes drop anything into a folder.
+func label(settings config.Archive) error {
+	archives, err := places.Open(settings.Archives...)
+	for _, a := range archives {
+		if _, ok := a.(*archive.Folder); ok && err == nil {
+			_, err = archive.CreateFolder(disk.OS, a.String())
+		}
+	}
+	return err
 }
 
 func operatorName(number int) string { return fmt.Sprint("utility-", number) }

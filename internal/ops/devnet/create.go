@@ -226,6 +226,9 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 		return p, config.Write(c.file(p, "config.toml"), gateway)
 	}
 	archive, err := o.Archiving.settings(p.Operator)
+	if err == nil {
+		err = label(archive)
+	}
 	if err != nil {
 		return p, err
 	}

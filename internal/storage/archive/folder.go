@@ -21,6 +21,8 @@ const (
 	maxBlocked = 128
 	// staleDraft is the age at which a draft counts as left by a crash.
 	staleDraft = 24 * time.Hour
+	// labelFile tells an archive's folder from a bare mount point. No node makes it, since none can tell them apart.
+	labelFile = "sealed-archive"
 )
 
 // A Folder is an archive in a file system. A name is a subfolder, and each copy is a file there that is
@@ -34,6 +36,23 @@ type Folder struct {
 // NewFolder returns the archive in dir, which is created when it is first written to.
 func NewFolder(fsys disk.FS, dir string) *Folder {
 	return &Folder{fsys, dir, make(chan struct{}, maxBlocked)}
+}
+
+// CreateFolder makes and labels the archive in dir, as an operator does.
+func CreateFolder(fsys disk.FS, dir string) (*Folder, error) {
+	if err := disk.MakeDir(fsys, dir); err != nil {
+		return nil, err
+	}
+	return NewFolder(fsys, dir), disk.WriteAnew(fsys, fsys.PathJoin(dir, labelFile), nil)
+}
+
+// CheckLabel fails unless the folder has its operator's label.
+func (f *Folder) CheckLabel(ctx context.Context) error {
+	_, err := await(ctx, f, func() (fs.FileInfo, error) { return f.fs.Stat(f.path(labelFile)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is missing; mount the archive, or if this folder is the archive, create that file", f.path(labelFile))
+	}
+	return err
 }
 
 func (f *Folder) String() string { return f.dir }

@@ -58,6 +58,14 @@ func (s *Site) Check(ctx context.Context) error {
 	return s.request(ctx, requestTimeout, s.Archive.Check)
 }
 
+// CheckLasting is Check, and also fails for a folder that may be a bare mount point.
+func (s *Site) CheckLasting(ctx context.Context) error {
+	if folder, ok := s.Archive.(*archive.Folder); ok {
+		return s.request(ctx, requestTimeout, folder.CheckLabel)
+	}
+	return s.Check(ctx)
+}
+
 // Copies lists those of a volume's file that may be true. The largest come first, and
 // among equals the oldest, so that junk must be as large as the file to be tried ahead of it.
 func (s *Site) Copies(ctx context.Context, r *volume.Record, k volume.Kind) (copies []archive.Copy, err error) {
