@@ -53,12 +53,17 @@ func (s *Store) PutColumns(id batch.ID, cols []batch.Column) error {
 	return s.writeIfAbsent(columns.of(id), encodeColumns(id, cols))
 }
 
-func encodeColumns(id batch.ID, cols []batch.Column) []byte {
+func encodeColumns(id batch.ID, cols columnList) []byte {
+	return encode(columns.of(id), &cols, cols.size())
+}
+
+// size is at least that of the list's encoding.
+func (l *columnList) size() int {
 	size := 4
-	for _, col := range cols {
+	for _, col := range *l {
 		size += 12 + len(col.Pieces)
 	}
-	return encode(columns.of(id), (*columnList)(&cols), size)
+	return size
 }
 
 // Columns returns the columns kept for a batch.

@@ -20,6 +20,9 @@ type cached struct {
 	place   segment.Place
 	table   table
 	payload []byte
+	// shared says that the payload's buffer holds other records too. Use does not keep such a
+	// record in the cache, or a reader could make a few small ones hold many large buffers.
+	shared bool
 
 	decode sync.Once // on first use: many records are never read
 	value  any
@@ -46,8 +49,11 @@ func (c *cache) get(place segment.Place) *cached {
 	if e == nil {
 		return nil
 	}
-	c.byUse.MoveToFront(e)
-	return e.Value.(*cached)
+	r := e.Value.(*cached)
+	if !r.shared {
+		c.byUse.MoveToFront(e)
+	}
+	return r
 }
 
 func (c *cache) remove(place segment.Place) {

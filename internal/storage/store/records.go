@@ -14,8 +14,12 @@ import (
 // encode lays out the record for a key, with room for the log's header. A
 // generous guess at the size of v saves growing the buffer.
 func encode(key []byte, v wire.Value, sizeHint int) []byte {
-	record := make([]byte, segment.HeaderSize, segment.HeaderSize+len(key)+sizeHint)
-	return wire.Append(append(record, key[1:]...), v)
+	return appendRecord(make([]byte, 0, segment.HeaderSize+len(key)+sizeHint), key, v)
+}
+
+func appendRecord(buf, key []byte, v wire.Value) []byte {
+	buf = append(buf, make([]byte, segment.HeaderSize)...)
+	return wire.Append(append(buf, key[1:]...), v)
 }
 
 // write appends an encoded record to the log and the index. s.mu is held.
@@ -27,15 +31,18 @@ func (s *Store) write(t table, record []byte) error {
 	if err != nil {
 		return s.fault.set(err)
 	}
-	payload := record[segment.HeaderSize:]
-	r := &cached{table: t, payload: payload}
-	s.traffic.written += r.cost()
-	s.cache.add(place, r)
-	if err := s.locate(place, segment.Kind(t), payload); err != nil {
+	if err := s.appended(place, &cached{table: t, payload: record[segment.HeaderSize:]}); err != nil {
 		return err
 	}
 	s.checkpointIfDue()
 	return nil
+}
+
+// appended enters a new record of the log in the cache and the index. s.mu is held.
+func (s *Store) appended(place segment.Place, r *cached) error {
+	s.traffic.written += r.cost()
+	s.cache.add(place, r)
+	return s.locate(place, segment.Kind(r.table), r.payload)
 }
 
 // writeIfAbsent writes a record, unless the store has one under its key that is no suspect.

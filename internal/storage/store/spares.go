@@ -63,7 +63,7 @@ type Spares struct {
 	listed  bool                         // logs includes those of earlier runs
 	next    uint64                       // the number of the next log
 	room    int64                        // the cap, as of the last look at the disk
-	record  []byte                       // the last that was written, for its memory
+	records []byte                       // the last that were written, for their memory
 	closed  bool
 }
 
@@ -213,9 +213,9 @@ func (g *spareGroup) seats() (seats quorum.Seats) {
 	return seats
 }
 
-// record encodes the group in a buffer, after room for its header.
-func (g *spareGroup) record(buffer []byte) []byte {
-	return wire.Append(append(buffer[:0], make([]byte, segment.HeaderSize)...), g)
+// appendRecord appends room for a header, and then the group.
+func (g *spareGroup) appendRecord(buffer []byte) []byte {
+	return wire.Append(append(buffer, make([]byte, segment.HeaderSize)...), g)
 }
 
 // Put keeps those of a batch's spares that are not kept yet, and returns once all are durable. It drops
@@ -262,14 +262,19 @@ func (s *Spares) append(round uint64, gateway sign.PublicKey, id batch.ID, cols 
 	l := s.current[gateway]
 	l.bytes += size
 	s.bytes.Add(size)
+	var extents []segment.Extent
+	var seats []quorum.Seats
+	s.records = s.records[:0]
 	for columns := range slices.Chunk(cols, perRecord) {
-		g := spareGroup{id, columns}
-		s.record = g.record(s.record)
-		place, err := l.log.Append(spareKind, s.record)
-		if err != nil {
-			return nil, cmp.Or(s.finish(l), err)
-		}
-		l.records[id] = append(l.records[id], spareRecord{place, g.seats()})
+		g, start := spareGroup{id, columns}, len(s.records)
+		s.records = g.appendRecord(s.records)
+		extents, seats = append(extents, segment.Extent{Kind: spareKind, Size: len(s.records) - start}), append(seats, g.seats())
+	}
+	if err := l.log.AppendAll(s.records, extents); err != nil {
+		return nil, cmp.Or(s.finish(l), err)
+	}
+	for i, e := range extents {
+		l.records[id] = append(l.records[id], spareRecord{e.Place, seats[i]})
 	}
 	return l, nil
 }

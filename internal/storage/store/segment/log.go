@@ -116,11 +116,48 @@ func sizeOf(f disk.File) (int64, error) {
 // Append writes a record, which is readable at once and durable after Sync. The
 // payload is record[HeaderSize:]; Append fills in the bytes before it.
 func (l *Log) Append(kind Kind, record []byte) (Place, error) {
-	if len(record)-HeaderSize > MaxPayload {
-		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", len(record)-HeaderSize, MaxPayload)
+	one := []Extent{{Kind: kind, Size: len(record)}}
+	err := l.AppendAll(record, one)
+	return one[0].Place, err
+}
+
+// An Extent describes one of several records that lie end to end in a buffer.
+type Extent struct {
+	Kind  Kind
+	Size  int   // with the header
+	Place Place // set by AppendAll
+}
+
+// AppendAll is Append for records that lie end to end. It makes one write for each segment that they reach.
+// The kernel caches a large write in large pages, which halves its work. See journal/standby-cpu.md.
+func (l *Log) AppendAll(records []byte, extents []Extent) error {
+	for _, e := range extents {
+		if e.Size-HeaderSize > MaxPayload {
+			return fmt.Errorf("a record of %d bytes is over the limit of %d", e.Size-HeaderSize, MaxPayload)
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for len(extents) > 0 {
+		l.ensureSegment()
+		size := 0
+		for ; len(extents) > 0 && (size == 0 || int64(l.next.Offset())+int64(size) < int64(l.limit)); extents = extents[1:] {
+			e := &extents[0]
+			e.Place = l.next + Place(size)
+			l.marker.frame(records[size:][:e.Size], e.Kind, e.Place)
+			size += e.Size
+		}
+		l.writeFramed(records[:size])
+		if l.err != nil {
+			return l.err
+		}
+		l.end, l.endWriter, records = l.next, l.writer, records[size:]
+	}
+	return nil
+}
+
+// ensureSegment leaves a segment open that has yet to reach the limit.
+func (l *Log) ensureSegment() {
 	for l.syncing && l.next.Offset() >= l.limit {
 		l.idle.Wait()
 	}
@@ -130,12 +167,6 @@ func (l *Log) Append(kind Kind, record []byte) (Place, error) {
 	if l.file == nil {
 		l.begin()
 	}
-	p := l.next
-	if l.write(kind, record); l.err != nil {
-		return 0, l.err
-	}
-	l.end, l.endWriter = l.next, l.writer
-	return p, nil
 }
 
 // do takes one step towards the disk, unless an earlier one has failed.
@@ -197,11 +228,15 @@ func (l *Log) begin() {
 }
 
 func (l *Log) write(kind Kind, record []byte) {
+	l.marker.frame(record, kind, l.next)
+	l.writeFramed(record)
+}
+
+func (l *Log) writeFramed(records []byte) {
 	l.do("writing", l.checkLength)
 	l.do("writing", func() error {
-		l.marker.frame(record, kind, l.next)
-		_, err := l.file.WriteAt(record, int64(l.next.Offset())) // Write may change its argument
-		l.next += Place(len(record))
+		_, err := l.file.WriteAt(records, int64(l.next.Offset())) // Write may change its argument
+		l.next += Place(len(records))
 		return err
 	})
 }
