@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // A Value lists its fields to a Codec.
@@ -44,6 +45,24 @@ func Append(buf []byte, v Value) []byte {
 	return c.buf
 }
 
+// maxScratch is the largest buffer that With keeps for its next call.
+const maxScratch = 1 << 20
+
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
+
+// With lends the encoding of v to use, and then erases it. A value of many small
+// fields would outgrow one buffer after another in Marshal, and leave them all as garbage.
+func With[T any](v Value, use func(encoding []byte) T) T {
+	scratch := scratches.Get().(*[]byte)
+	*scratch = Append((*scratch)[:0], v)
+	result := use(*scratch)
+	clear(*scratch)
+	if cap(*scratch) <= maxScratch {
+		scratches.Put(scratch)
+	}
+	return result
+}
+
 // Unmarshal fills v from the whole of data. Byte strings in v alias data.
 func Unmarshal(data []byte, v Value) error {
 	c := Codec{buf: data, decoding: true}
@@ -59,7 +78,7 @@ func Unmarshal(data []byte, v Value) error {
 // so whatever outlives a message must be a clone.
 func Clone[T any, P Pointer[T]](v P) P {
 	clone := P(new(T))
-	if err := Unmarshal(Marshal(v), clone); err != nil {
+	if err := Unmarshal(With(v, bytes.Clone), clone); err != nil {
 		panic(fmt.Sprintf("wire: a %T does not survive its own encoding: %v", v, err))
 	}
 	return clone

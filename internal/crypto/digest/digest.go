@@ -36,7 +36,9 @@ func Sum(label Label, parts ...[]byte) Hash {
 }
 
 // Of hashes the encoding of v.
-func Of(label Label, v wire.Value) Hash { return Sum(label, wire.Marshal(v)) }
+func Of(label Label, v wire.Value) Hash {
+	return wire.With(v, func(encoding []byte) Hash { return Sum(label, encoding) })
+}
 
 // U64 is a number as a part for Sum.
 func U64(v uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), v) }
