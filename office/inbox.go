@@ -77,25 +77,37 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 	return page, err
 }
 
-// concurrentReads bounds the trades that an inbox rebuilds at once.
-const concurrentReads = 8
+// An inbox rebuilds its trades in waves. A read spends most of its time waiting at the gateway for others to
+// join it, so a wide wave takes little longer than a narrow one. See journal/interfaces.md.
+const (
+	leastWave = 8
+	mostWave  = 64
+	slowWave  = 500 * time.Millisecond
+)
+
+// nextWave returns how many trades to rebuild at once, after a wave of that width took so long.
+// A ledger that is slow or overloaded gets the fewest.
+func nextWave(width int, took time.Duration) int {
+	if took > slowWave {
+		return leastWave
+	}
+	return min(2*width, mostWave)
+}
 
 // Inbox yields the member's trades in order. The office only says where they are, and each is then
 // rebuilt from the ledger. So the office can forge none. It can leave one out, which Member.Find would show.
 func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {
+		width := leastWave
 		for page, err := range c.List(ctx, q) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for entries := range slices.Chunk(page, concurrentReads) {
-				items, errs := make([]*Item, len(entries)), make([]error, len(entries))
-				var reads sync.WaitGroup
-				for i, e := range entries {
-					reads.Go(func() { items[i], errs[i] = c.Check(ctx, e) })
-				}
-				reads.Wait()
+			for len(page) > 0 {
+				began := time.Now()
+				items, errs := c.checkAll(ctx, page[:min(width, len(page))])
+				page, width = page[len(items):], nextWave(width, time.Since(began))
 				for i, err := range errs {
 					if !yield(items[i], err) || err != nil {
 						return
@@ -104,6 +116,16 @@ func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 			}
 		}
 	}
+}
+
+func (c *Client) checkAll(ctx context.Context, entries []Entry) ([]*Item, []error) {
+	items, errs := make([]*Item, len(entries)), make([]error, len(entries))
+	var reads sync.WaitGroup
+	for i, e := range entries {
+		reads.Go(func() { items[i], errs[i] = c.Check(ctx, e) })
+	}
+	reads.Wait()
+	return items, errs
 }
 
 // Check rebuilds an entry's trade from the ledger. It fails with ErrBadInbox if that contradicts the entry.
