@@ -3,8 +3,11 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/member"
 )
@@ -62,14 +65,34 @@ func admit(r *member.Roster, cards []member.SignedCard) error {
 	if since == 1 {
 		since = 0
 	}
-	for i, c := range cards {
-		if err := c.Verify(r.Ledger); err != nil {
-			return fmt.Errorf("cards[%d].%w", i, err)
-		}
+	if err := verifyCards(r.Ledger, cards); err != nil {
+		return err
+	}
+	for _, c := range cards {
 		r.Cards = append(r.Cards, member.Card{Name: c.Name, Address: c.Address, Since: since})
 	}
 	if err := r.CheckCards(); err != nil {
 		return fmt.Errorf("cards: %w", err)
+	}
+	return nil
+}
+
+// verifyCards checks cards on every core, and names the first that is false.
+func verifyCards(ledger digest.Hash, cards []member.SignedCard) error {
+	errs, workers := make([]error, len(cards)), runtime.GOMAXPROCS(0)
+	var checking sync.WaitGroup
+	for worker := range workers {
+		checking.Go(func() {
+			for i := worker; i < len(cards); i += workers {
+				errs[i] = cards[i].Verify(ledger)
+			}
+		})
+	}
+	checking.Wait()
+	for i, err := range errs {
+		if err != nil {
+			return fmt.Errorf("cards[%d].%w", i, err)
+		}
 	}
 	return nil
 }
