@@ -53,7 +53,7 @@ func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry,
 	if err != nil {
 		return nil, err
 	}
-	return m.findIn(searching, blocks[0], 0, 1, m.isParty)
+	return m.findIn(searching, blocks[0], 0, 1, (*Keys).MarkReadable)
 }
 
 // LimitScan lowers the number of the ledger's trades that the outbox looks through unasked.

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
@@ -111,13 +110,10 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 // the outbox as complete. Trades that have no mark are left out, unless unmarkedToo is set.
 func (o *Outbox) scan(ctx context.Context, from, end uint64, unmarkedToo bool) (found int, _ error) {
 	m := o.member
-	authored := func(c *share.Commitment) bool {
-		return slices.ContainsFunc(m.allKeys(), func(k *Keys) bool { return k.Authored(c) })
-	}
 	if err := o.writeStamp(member.Restored, from-1); err != nil {
 		return 0, err
 	}
-	for entry, err := range m.find(ctx, from, false, authored) {
+	for entry, err := range m.find(ctx, from, false, (*Keys).MarkAuthored) {
 		if err == nil {
 			err = o.recoverSlip(ctx, entry.ID, unmarkedToo)
 		}
