@@ -18,6 +18,7 @@ import (
 // stops resets its connections. Bandwidth and buffers have no limit.
 type Network struct {
 	latency func(from, to netip.Addr) time.Duration
+	slowed  sync.Map // by host, the time.Duration that is added to all that it sends
 
 	mu        sync.Mutex
 	listeners map[netip.AddrPort]*listener
@@ -45,6 +46,15 @@ func (n *Network) Cut(blocks func(from, to netip.Addr) bool) (heal func()) {
 	}
 }
 
+// Slow makes all that a host sends from now on arrive so much later, in order.
+func (n *Network) Slow(host netip.Addr, by time.Duration) { n.slowed.Store(host, by) }
+
+func (n *Network) slowness(host netip.Addr) time.Duration {
+	stored, _ := n.slowed.Load(host)
+	by, _ := stored.(time.Duration)
+	return by
+}
+
 // blocked returns nil if bytes can go from one host to another, or else a channel that
 // is closed when that may have changed.
 func (n *Network) blocked(from, to netip.Addr) <-chan struct{} {
@@ -68,7 +78,7 @@ func (n *Network) travel(ctx context.Context, from, to netip.Addr) error {
 		}
 	}
 	select {
-	case <-time.After(n.latency(from, to)):
+	case <-time.After(n.latency(from, to) + n.slowness(from)):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -272,7 +282,7 @@ func (p *pipe) write(data []byte) (open bool) {
 	p.change(func() {
 		open = !p.ended
 		if open && !p.abandoned {
-			p.packets = append(p.packets, packet{data, time.Now().Add(p.latency)})
+			p.packets = append(p.packets, packet{data, time.Now().Add(p.latency + p.network.slowness(p.from))})
 		}
 		p.ended = p.ended || data == nil
 	})

@@ -65,8 +65,9 @@
 //     window. Liars can feign all this, so it lengthens no wait.
 //  9. Only a link that is proven long is waited for. The node times each dealer's answer when it asks for its
 //     height, apart from the handshake. A link is proven long once f + 1 dealers have been timed within 10 minutes,
-//     and the quickest took between 250 ms and 1 s. One of them is honest. One prompt answer from any dealer ends
-//     the proof. While it holds:
+//     and the quickest took between 250 ms and 2 s. One of them is honest. If the window is at its smallest and no
+//     dealer has lately answered within 1 s, quicker timings are forgotten, and pieces count as timings too. One
+//     prompt answer from any dealer ends the proof. While it holds:
 //     - The round trip is added to the 1 s of rule 4, and three of them to the "last second" of rule 7. The answers of
 //     one round trip cut the window by half at most, and a pool mate's delay is counted from its own quickest.
 //     - A pool mate may hold seven eighths of the window. Rule 7 begins no trial while manifests wait for room.
@@ -86,8 +87,8 @@
 //   - A link that cannot carry 64 KiB, or one piece, in a second carries some pieces twice.
 //   - With a round trip of 600 ms a node can miss F3's time beside liars, or while the ledger grows, or in the 10
 //     minutes after its link became that long. It can also miss it on an idle ledger with no liars: with columns of
-//     about 90 KB or more, with a dead pool mate, or at 850 ms. A round trip of 1 s or more is not allowed for.
-//     That is an open bug (115).
+//     about 90 KB or more, with a dead pool mate, or at 850 ms. If its round trip grows to 1 s or more, it falls
+//     behind for up to a minute before it recovers. Near 2 s no handshake succeeds. That is an open bug (115).
 //   - Rule 9 counts the dealers of the epoch that the node has reached. If over f of those have turned liars since
 //     they left, they can add under a second to each wait until one honest dealer of that epoch, or of one that the
 //     node then reaches, is prompt.

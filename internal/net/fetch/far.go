@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -13,6 +14,8 @@ import (
 const (
 	// timingLife is long enough for a standby's audits to reach over f dealers.
 	timingLife = 10 * time.Minute
+	// maxTrip is the longest round trip that is allowed for. Package peer cannot dial over a longer one.
+	maxTrip = 2 * maxPatience
 	// handshakeTrips is how many round trips pass before a new connection's first request
 	// leaves: one each for TCP, TLS and the introductions.
 	handshakeTrips = 3
@@ -47,9 +50,25 @@ func (s *Scheduler) Timed(now time.Time, from sign.PublicKey, took time.Duration
 		quickest = min(quickest, s.window.proven)
 	}
 	s.window.proven = 0
-	if quickest >= minPatience && quickest < maxPatience {
+	if quickest >= minPatience && quickest < maxTrip {
 		s.window.proven = quickest
 	}
+}
+
+// retime takes a dealer's piece for a timing, if the link seems to have become long: with the smallest window, no dealer
+// has lately answered anything within maxPatience. Older quick timings are dropped, or they would deny it for ten minutes.
+func (s *Scheduler) retime(now time.Time, r *Request) {
+	took := r.arrived.Sub(r.began) - r.dialling
+	if s.Far() || r.window > narrowWindow || min(took, s.window.quickest()) < maxPatience {
+		return
+	}
+	for _, t := range s.timings {
+		if t.took < maxPatience && now.Sub(t.at) < sampleLife { // the dealers are slow to serve, and not far away
+			return
+		}
+	}
+	maps.DeleteFunc(s.timings, func(_ sign.PublicKey, t timing) bool { return t.took < maxPatience })
+	s.Timed(now, r.From.Key, took)
 }
 
 // Far reports whether the link has been proven long.

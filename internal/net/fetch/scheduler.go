@@ -116,7 +116,7 @@ func (s *Scheduler) Transit() int {
 	if s.Far() && s.heard.Sub(s.window.filled) > sampleLife {
 		return s.window.bytes
 	}
-	return int(s.window.rate * s.window.trip.Seconds())
+	return int(s.window.rate * max(s.window.trip, s.window.proven).Seconds())
 }
 
 // Refute notes that an answer which was taken unchecked has turned out to be false.
@@ -522,6 +522,7 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 		if took < w.proven { // one prompt dealer ends the proof
 			s.Timed(now, p.Key, took)
 		}
+		s.retime(now, r)
 		if took <= w.measuredPatience() {
 			w.backOff = 0
 		}

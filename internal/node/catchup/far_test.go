@@ -90,3 +90,38 @@ func TestAFarNodeRebuildsBesideASlowMate(t *testing.T) {
 		}
 	}
 }
+
+// A standby follows over a short link, and has timed every dealer as quick. Its round trip then grows to a second or more.
+func TestANodeKeepsUpOnceItsLinkHasBecomeVeryLong(t *testing.T) {
+	t.Parallel()
+	for seed, kind := range []liar{nil, staller{}, boaster{}, trickler{}} {
+		linkBecomesLong(t, farAt500.contents, 1500*time.Millisecond, kind, uint64(seed))
+		linkBecomesLong(t, farAtPeak.contents, time.Second, kind, uint64(seed))
+	}
+}
+
+func linkBecomesLong(t *testing.T, c contents, roundTrip time.Duration, kind liar, seed uint64) {
+	w := newWorld(t, 64, 1, seed)
+	w.blockBytes, w.steps, w.idle, w.hints, w.contents = 16<<10, true, true, false, c
+	for _, dealer := range w.dealers()[1:][:w.size.Faulty()] {
+		dealer.liar = kind
+	}
+	var grow func()
+	grow = func() {
+		w.sealed++
+		for _, dealer := range w.dealers() {
+			dealer.tip, dealer.life = w.sealed, bystander
+		}
+		w.after(blockEvery, grow)
+	}
+	grow()
+	n, growth := w.nodes[64], float64(w.blockBytes+c.attached(true, true))/blockEvery.Seconds()
+	n.link = &link{rate: 5 * growth, tcp: make(map[route]*connection)}
+	w.start(n)
+	w.run(5 * time.Second)
+	n.link.roundTrip = roundTrip
+	w.run(70 * time.Second)
+	if lag := time.Duration(w.sealed-n.complete()) * blockEvery; lag > 10*time.Second {
+		w.failf("beside %T, over a round trip of %v, the node is %v behind", kind, roundTrip, lag)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	blockEvery  = 200 * time.Millisecond
 	dripDelay   = 4500 * time.Millisecond
 	replyBlocks = 16
+
+	lateQuestionLife = 5 * time.Second // as in the node
 )
 
 // A world is one committee and a few standbys, on a simulated clock and network.
@@ -232,7 +234,9 @@ func (w *world) ask(n *node, q catchup.Question) {
 	to := w.find(q.To)
 	over := route{to, peer.Prompt}
 	sent := w.now.Add(n.link.dial(w, over))
+	l, began, late := n.life, w.now, false
 	end := w.call(n, to, catchup.QuestionTimeout, func(claimed uint64, ok bool) {
+		late = !ok
 		if ok {
 			n.life.scheduler.Timed(w.now, to.Key, w.now.Sub(sent))
 		}
@@ -240,7 +244,14 @@ func (w *world) ask(n *node, q catchup.Question) {
 	})
 	w.request(n, over, func() {
 		if claimed, ok := w.claim(to); ok {
-			w.send(to, n, func() { end(claimed, true) })
+			w.send(to, n, func() {
+				end(claimed, true)
+				if late && n.life == l && w.now.Sub(began) < lateQuestionLife {
+					l.scheduler.Timed(w.now, to.Key, w.now.Sub(sent))
+					l.planner.AnsweredLate(q, claimed)
+					w.step(n)
+				}
+			})
 		}
 	})
 }
