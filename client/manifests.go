@@ -18,6 +18,16 @@ import (
 // A manifestPart names one part of the manifest of one of a block's entries.
 type manifestPart struct{ entry, index int }
 
+// A streamBudget lets a stream that is starved use the trickle, even if gateways have asked it to wait. See race.starved.
+type streamBudget struct {
+	pullBudget
+	served *time.Time
+}
+
+func (b streamBudget) Pay(stalled bool, now time.Time) pull.Payment {
+	return b.pullBudget.Pay(stalled || now.Sub(*b.served) >= shedPatience*b.patience, now)
+}
+
 // pullManifests fetches the manifests of a verified block that was too large to come with them.
 // The member's timeout ends it only if no part has come for that long.
 func (m *Member) pullManifests(ctx context.Context, b *block, link *congestion) error {
@@ -56,7 +66,7 @@ func (m *Member) pullManifests(ctx context.Context, b *block, link *congestion) 
 	}
 
 	wanted := func(*gateway) iter.Seq[manifestPart] { return slices.Values(missing) }
-	t, sources := pull.New(l.pullInterval(), pullBudget{&l.budget}, wanted, time.Now()), m.sources(listing)
+	t, sources := pull.New(l.pullInterval(), streamBudget{pullBudget{&l.budget}, &served}, wanted, time.Now()), m.sources(listing)
 	err := t.Run(ctx, fetch, func() bool {
 		t.SetSources(sources())
 		if m.delay > 0 && time.Since(later(served, reported)) >= m.delay {

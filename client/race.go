@@ -68,13 +68,14 @@ type race struct {
 	hedges       int  // how many attempts may run beside the first
 	spent        int  // tokens
 
-	transfer *transfer // set if the call fetches a page or an entry of a stream
+	streaming bool      // the call is made for Find or Settle
+	transfer  *transfer // set if the call fetches a page or an entry of a stream
 }
 
 func (m *Member) raceOver(lanes []lane, p policy, now time.Time) *race {
 	patience := m.ledger.options.Patience
 	return &race{
-		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: lanes,
+		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: lanes, streaming: m.streaming,
 		patience: patience, overdue: 2 * m.ledger.usual[p.duty].get(patience), began: now,
 	}
 }
@@ -229,7 +230,8 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && met(code.Overloaded):
-		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now)
+		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now) ||
+			r.starved(now) && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
 	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
@@ -257,6 +259,13 @@ func (r *race) detourAt(now time.Time) time.Time {
 // may then have hung. A ledger that is serving calls slowly gets no hedge without a token.
 func (r *race) blackout() bool {
 	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(r.began) })
+}
+
+// starved reports whether the call is a stream's, and none of its kind has been served for longer than an honest gateway
+// that is full would make it wait. It may then use the trickle for detours. Other calls may not, since all members make them at once.
+func (r *race) starved(now time.Time) bool {
+	since := now.Add(-shedPatience * r.patience)
+	return r.streaming && !r.began.After(since) && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(since) })
 }
 
 func (r *race) spend(keep float64, now time.Time) bool {

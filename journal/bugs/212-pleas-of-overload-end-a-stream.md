@@ -1,6 +1,6 @@
 # 212. Gateways that plead overload can end a stream before it finds the honest one
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** A model that had not written the code, in simulated time ([all attacks](../check-of-version-2.md#lying-and-slow-sources)).
 
@@ -8,7 +8,11 @@
 
 **Cause.** Each further gateway costs a token of the budget, and a transfer that has been told to wait may not use the trickle. So once the three tokens are spent, each liar costs about 24 s. The slow link had spent some already.
 
-**Fix.** None. A member cannot tell these liars from a ledger that is overloaded, and there the rule keeps 40,000 members from each trying every gateway.
-One free request to each gateway that a transfer has not yet asked would cure it. That was not tried, since only the scenes of overload on many cores could show its cost. Run the command again, or give it a longer `--timeout`.
+Pages of blocks and dealers' answers had the same fault as parts of manifests, and the error then said only "the call was interrupted".
 
-**Tests.** `TestManyGatewaysThatPleadOverloadDoNotEndAStream` is expected to fail. It has eleven liars, so that it fails with a full budget. `TestThreeGatewaysThatPleadOverloadDoNotEndAStream` is its control.
+**Fix.** A stream that has been served nothing for 15 s may use the budget's trickle, which is one attempt in 4 s, although gateways have asked it to wait. Beside eleven liars it finds the honest gateway in 39 to 51 s. Its error now names each gateway's word.
+
+**Cost.** A member cannot tell these liars from a ledger that is overloaded. There a stream now tries up to twelve gateways in its minute, where it tried about six, and each only as often as that asks. No scene of overload was run with many streams.
+Saves, single reads and rosters keep the old rule, since all 40,000 members make those at once. So each such liar beyond the third still costs them 24 s.
+
+**Tests.** `TestManyGatewaysThatPleadOverloadDoNotEndAStream` failed in all four cases without the fix. `TestAStreamAsksGatewaysThatAreAllFullOnlyWhenTheySay` bounds the cost.
