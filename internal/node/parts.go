@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/node/backlog"
+	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
@@ -145,6 +146,7 @@ type dealer struct {
 	anchors    anchorChecks
 	covers     covers
 	early      earlyBallots
+	pace       consensus.Memory
 	evidence   evidence.Folder
 	challenges *challenges.Batcher[*attestedTip]
 	opening    *slots

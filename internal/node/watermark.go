@@ -61,7 +61,7 @@ func (rp *replica) keepTip(v *view, b *ledger.Block) error {
 	if !v.dealer || b == nil {
 		return nil
 	}
-	return rp.mark.SetTip(b.Header.Height, wire.Marshal(b))
+	return rp.mark.SetTip(b.Header.Height, wire.Append(b.Body.Room(), b))
 }
 
 // keptTip returns the block that keepTip last put beside the watermark. The caller must check it.

@@ -66,7 +66,7 @@ var bugs = []bug{
 
 	{"duplicates are not looked for", []edit{
 		{"internal/protocol/ledger/compose.go", "!accepted.Has(i) || saved[i]", "!accepted.Has(i)"},
-		{"internal/protocol/ledger/compose.go", "len(placed) > before", "len(placed) >= before"},
+		{"internal/protocol/ledger/compose.go", "if placed.add(i) {", "if placed.add(i) || true {"},
 	}, []string{"P5: a trade has two positions"}},
 
 	{"a trade is called saved before it is ordered", []edit{

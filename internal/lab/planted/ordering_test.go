@@ -47,6 +47,7 @@ var orderingFlaws = []flaw{
 	{"each liar that comes back is indulged", []edit{{patienceGo, "a.Absent &^ p.indulged", "a.Absent"}}, "protocol/ibft.TestOnlyTwoLiarsGainByComingAndGoing"},
 	{"the absent are never taken for honest", []edit{{patienceGo, "min(needed, trustingWait)", "needed"}}, "protocol/ibft.TestLiarsCannotDoubleTheirTurnsInAPartition"},
 	{"a seat that comes and goes passes for dead", []edit{{ibftDir + "rounds.go", "s.fickle |= s.gone & only(seat)", ""}}, "protocol/ibft.TestLiarsThatFlapTheirLinksGrowNoWait"},
+	{"nobody is a bystander", []edit{{ibftDir + "machine.go", "m.n.All() &^ tip.Sealed.Votes.Seats", "0"}}, "protocol/ibft.TestFaultyTurnsDoNotGrowWithTheBlocks"},
 	{"a seat's return curbs nothing", []edit{{ibftDir + "rounds.go", "s.returned.Add(seat)", ""}}, "protocol/ibft.TestOrderingResumesPromptlyAfterTenMinutesOfPartitionBesideLiars"},
 	{"a seat's return curbs every long turn", []edit{{patienceGo, "p.returned |= a.Returned", ""}}, "protocol/ibft.TestEachSeatsReturnCurbsOneLongTurn"},
 

@@ -38,7 +38,7 @@ type ring struct {
 
 // Add keeps a certificate, which need not be valid and must not change, and returns its digest.
 func (c *Cache) Add(owner sign.PublicKey, certificate *batch.Certificate) digest.Hash {
-	d := digestOf(certificate)
+	d := certificate.Digest()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.owners == nil {
@@ -68,8 +68,6 @@ func (c *Cache) Get(d digest.Hash) (_ batch.Certificate, held bool) {
 	}
 	return batch.Certificate{}, false
 }
-
-func digestOf(c *batch.Certificate) digest.Hash { return digest.Of(digest.BatchCertificate, c) }
 
 // Abridge returns an encoded message of the ordering engine as it is to be sent. Only a large proposal
 // changes. Its certificates are kept under self, for the dealers that will ask for them.

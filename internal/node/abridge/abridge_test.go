@@ -47,7 +47,7 @@ func TestAProposalComesBackWhole(t *testing.T) {
 	other.Acks = other.Acks[1:]
 	voter.Add(gateway, other)
 	a := Parse(sent)
-	if missing := a.Fill(&voter); len(missing) != 1 || missing[0] != digestOf(certificate(0)) {
+	if missing := a.Fill(&voter); len(missing) != 1 || missing[0] != certificate(0).Digest() {
 		t.Fatalf("%d certificates are missing, want only the one that the voter has with other acks", len(missing))
 	}
 	if len(a.Fill(&proposer)) > 0 || !bytes.Equal(a.Whole(), whole) {

@@ -35,6 +35,7 @@ type Config struct {
 	Mirror signing.Mirror
 
 	Interval time.Duration // the least time from a turn that makes a block to the next turn
+	Memory   *Memory       // may be nil
 	App      App
 	Network  Network
 	Log      *slog.Logger // may be nil
@@ -94,6 +95,9 @@ func Start(cfg Config) (*Engine, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.Memory == nil {
+		cfg.Memory = new(Memory)
+	}
 	next, tip := cfg.First, (*ibft.Stored)(nil)
 	if cfg.Tip != nil {
 		next, tip = cfg.Tip.Height+1, new(stored(cfg.Tip))
@@ -112,7 +116,7 @@ func Start(cfg Config) (*Engine, error) {
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
 		Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
-		Random: random.New(),
+		Random: random.New(), Needs: cfg.Memory.recall(cfg.Chain.Epoch),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))
 	e.noteLock(record)
@@ -152,6 +156,7 @@ func (e *Engine) run() {
 		before, now := e.progress.Load(), e.machine.Progress()
 		if now.Height > before.Height {
 			e.cancelCall()
+			e.cfg.Memory.note(e.cfg.Chain.Epoch, e.machine.Needs())
 		}
 		e.progress.Store(&now)
 		for _, a := range actions {

@@ -38,8 +38,10 @@
 //
 //   - One faulty dealer can keep the committee making empty blocks, one each interval.
 //
-//   - Waits start afresh with each epoch and restart. If one honest dealer is much slower than the wait while f
-//     liars abstain and seal empty blocks, no honest block is made until half a lap has timed out.
+//   - Waits start afresh with each restart, and at a dealer that did not sit in the last epoch. If one honest dealer is much
+//     slower than the wait while f liars abstain and seal empty blocks, no honest block is made until half a lap has timed out.
+//
+//   - Liars that vote promptly can make bystanders of the slowest honest seats, and keep whole waits for themselves.
 //
 //   - If no honest proposer's date is accepted by a majority, nothing is sealed. Beside f silent seats, the 11
 //     slowest honest clocks always pass.

@@ -32,6 +32,15 @@ func (b *Bitmap) Set(i int) {
 	(*b)[i/8] |= 1 << (i % 8)
 }
 
+// SetAll adds the trades of another set.
+func (b *Bitmap) SetAll(other Bitmap) {
+	other = other.trimmed()
+	*b = append(*b, make(Bitmap, max(0, len(other)-len(*b)))...)
+	for k, x := range other {
+		(*b)[k] |= x
+	}
+}
+
 // Clear removes trade i.
 func (b Bitmap) Clear(i int) {
 	if b.Has(i) {

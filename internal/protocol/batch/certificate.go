@@ -80,7 +80,10 @@ type Certificate struct {
 }
 
 // MaxCertificate bounds the encoding of a Certificate.
-const MaxCertificate = 48 + quorum.MaxSeats*(bareAck+MaxTrades/8)
+const MaxCertificate = bareCertificate + quorum.MaxSeats*(bareAck+MaxTrades/8)
+
+// bareCertificate is the size of an encoded Certificate with no acks.
+const bareCertificate = 48
 
 // bareAck is the size of an encoded Ack that refuses nothing.
 const bareAck = 69
@@ -90,6 +93,14 @@ func (t *Certificate) Code(c *wire.Codec) {
 	t.Batch.Code(c)
 	c.Int(&t.Count, MaxTrades)
 	wire.List(c, &t.Acks, quorum.MaxSeats)
+}
+
+// Size returns that of the certificate's encoding.
+func (t *Certificate) Size() int { return bareCertificate + t.AckBytes() }
+
+// Digest names the certificate, acks included.
+func (t *Certificate) Digest() digest.Hash {
+	return digest.Sum(digest.BatchCertificate, wire.Append(make([]byte, 0, t.Size()), t))
 }
 
 // AckBytes returns the size of the acks' encoding.

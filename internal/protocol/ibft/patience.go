@@ -29,6 +29,9 @@ type Attempt struct {
 
 	Absent   quorum.Seats // had no link, or were silent, as the round began
 	Returned quorum.Seats // have spoken in it after a long silence
+
+	Unproposed bool // the proposal has not come
+	Bystander  bool // the proposer has signed none of the last few seals, which at most n-q seats can be
 }
 
 // An Outcome is how a round ended.
@@ -49,24 +52,30 @@ const (
 	failedNeed   = time.Second // what a turn that timed out is taken to need, at least
 	longWait     = 2 * time.Second
 	longEvery    = 8               // turns
+	wastedTurns  = 2               // of bystanders, after which theirs are cut short
 	trustingWait = 3 * time.Second // the most that absent seats can justify
 	curbedWait   = 6 * time.Second // the most that a long turn gets when a seat has returned
 )
 
-// patience has four rules:
+// patience has six rules:
 //
 //  1. The usual wait is twice what more seats needed in their last turns than liars can account for.
 //  2. A dealer whose own work is slow expects the same of the others.
 //  3. Each absent seat leaves room for one liar fewer. With no room for any, a timeout doubles the wait.
 //  4. While more turns time out than liars can account for, every eighth is long, and long turns grow without bound.
 //     A wait that a block has needed goes on to the next turn.
+//  5. A proposal must come within half of the usual wait.
+//  6. While the turns of bystanders time out, seven in eight get the least wait.
+//
+// The last two only shorten a turn, and never an eighth one. They keep a faulty turn from growing with the blocks that it delays.
 type patience struct {
 	n        quorum.Size
-	needs    [quorum.MaxSeats]Time
+	needs    Needs
 	ranked   []int        // the seats, by falling need
 	failed   quorum.Seats // their last turns timed out
 	indulged quorum.Seats // their last turns took more than rules 1 and 2 allow
 	doubled  Time         // twice the last turn, if that timed out with no room for a liar
+	wasted   int          // bystanders' turns that have timed out since one made a block
 
 	troubledFor Time
 	carried     Time         // from the last turn, if its block took more than the usual wait
@@ -76,6 +85,28 @@ type patience struct {
 
 func newPatience(n quorum.Size) *patience {
 	return &patience{n: n, ranked: slices.Collect(n.All().Each())}
+}
+
+// Needs is what each seat's last turn needed. The zero value is that of a quick committee.
+type Needs [quorum.MaxSeats]Time
+
+// bequeath returns the needs for the next epoch to start from. It leaves out
+// what liars can account for, or that epoch's liars could add theirs to it.
+func (p *patience) bequeath() (needs Needs) {
+	usual := p.needed(0)
+	for seat, need := range p.needs {
+		needs[seat] = min(need, usual)
+	}
+	return needs
+}
+
+func (p *patience) inherit(needs Needs) {
+	p.needs = needs
+	p.rank()
+}
+
+func (p *patience) rank() {
+	slices.SortFunc(p.ranked, func(a, b int) int { return cmp.Compare(p.needs[b], p.needs[a]) })
 }
 
 // discounted returns how many slow seats show nothing. Each liar is allowed half an honest seat, whose turn it may spoil.
@@ -131,6 +162,18 @@ func (p *patience) isCurbed(a Attempt) bool {
 }
 
 func (p *patience) Wait(a Attempt) Time {
+	switch {
+	case a.Turn%longEvery == 0 || p.discounted(p.dead(a)) == 0:
+	case a.Bystander && p.wasted >= wastedTurns:
+		return LeastWait
+	case a.Unproposed && !p.troubled(a) && p.carried == 0:
+		return max(LeastWait, p.usual(a)/2, 2*a.Syncing)
+	}
+	return p.whole(a)
+}
+
+// whole is the wait of rules 1 to 4.
+func (p *patience) whole(a Attempt) Time {
 	longer := p.carried
 	if p.isLong(a) {
 		// This grows slowly, because a liar may have a long turn just as the trouble ends.
@@ -144,7 +187,7 @@ func (p *patience) Wait(a Attempt) Time {
 }
 
 func (p *patience) Ended(a Attempt, outcome Outcome) {
-	wait := p.Wait(a)
+	wait := p.whole(a)
 	took := min(a.Lasted, wait)
 	switch {
 	case outcome == Skipped:
@@ -163,6 +206,12 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 		p.returned |= a.Returned
 	} else {
 		p.curbed, p.troubledFor, p.returned = false, 0, 0
+	}
+	switch {
+	case a.Bystander && outcome == TimedOut:
+		p.wasted++
+	case a.Bystander && outcome == Sealed:
+		p.wasted = 0
 	}
 	p.noteTurn(a.Proposer, outcome, took, took > p.wary(a))
 }
@@ -184,5 +233,5 @@ func (p *patience) noteTurn(seat int, outcome Outcome, took Time, indulged bool)
 		p.needs[seat] = 0
 		p.failed.Remove(seat)
 	}
-	slices.SortFunc(p.ranked, func(a, b int) int { return cmp.Compare(p.needs[b], p.needs[a]) })
+	p.rank()
 }

@@ -7,13 +7,28 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 )
 
-var rivalName = flag.String("patience", "", "other rules for waiting in the scenarios: capped or doubling")
+var rivalName = flag.String("patience", "", "other rules for waiting in the scenarios: capped, doubling, whole, no-halves or no-bystanders")
 
 // rivals are the rules for waiting that journal/ibft-waits.md compares with the engine's own.
 var rivals = map[string]func(quorum.Size) Patience{
 	"":         func(n quorum.Size) Patience { return newPatience(n) },
 	"capped":   func(n quorum.Size) Patience { return &capped{n: n} },
 	"doubling": func(quorum.Size) Patience { return doubling{} },
+
+	"whole":         func(n quorum.Size) Patience { return without{newPatience(n), true, true} },
+	"no-halves":     func(n quorum.Size) Patience { return without{newPatience(n), true, false} },
+	"no-bystanders": func(n quorum.Size) Patience { return without{newPatience(n), false, true} },
+}
+
+// without lacks rule 5, rule 6 or both.
+type without struct {
+	Patience
+	halves, bystanders bool
+}
+
+func (w without) Wait(a Attempt) Time {
+	a.Unproposed, a.Bystander = a.Unproposed && !w.halves, a.Bystander && !w.bystanders
+	return w.Patience.Wait(a)
 }
 
 // capped waits twice the median of the last turns, up to 3 s. While a majority has failed, every eighth turn gets 6 s more.

@@ -67,10 +67,21 @@ type schedule struct {
 	gone     quorum.Seats // had spoken, and then had no link as a round began
 	fickle   quorum.Seats // have spoken again since
 
+	unsigned [4]quorum.Seats // the seats that each of the last seals lacks
+
 	writing, storing stopwatch // the dealer's record; a block
 
 	spokeAt  Time
 	lastTold int
+}
+
+// bystanders returns the seats that have signed none of the last seals. They are slow, or do not vote.
+func (s *schedule) bystanders() quorum.Seats {
+	seats := s.unsigned[0]
+	for _, unsigned := range s.unsigned {
+		seats &= unsigned
+	}
+	return seats
 }
 
 // A stopwatch times a job of the driver's.
@@ -115,7 +126,15 @@ func (m *Machine) attempt() Attempt {
 		Round: m.r, Turn: m.turn(m.r), Proposer: m.proposer(m.r),
 		Lasted: max(0, m.now-max(m.start, m.joinedAt)), Syncing: m.syncing, Work: m.schedule.writing.took + m.schedule.storing.took,
 		Absent: m.absent, Returned: m.schedule.returned,
+		Unproposed: m.proposal == nil, Bystander: m.schedule.bystanders().Has(m.proposer(m.r)),
 	}
+}
+
+// wholeWait returns what the round would get if nothing spoke against its proposer.
+func (m *Machine) wholeWait() Time {
+	a := m.attempt()
+	a.Unproposed, a.Bystander = false, false
+	return m.cfg.Patience.Wait(a)
 }
 
 // endAttempt tells the rules for waiting how the round has ended.
@@ -185,7 +204,7 @@ func (m *Machine) wish() int {
 // that one have shared its wait, so a row of silent seats costs two waits. In a slow committee they may be honest.
 func (m *Machine) pastTheLate() int {
 	r := m.worthWaiting(m.r + 1)
-	for m.wait < failedNeed && m.proposer(r) != m.cfg.Seat && m.wishes[m.proposer(r)] < m.r {
+	for m.wholeWait() < failedNeed && m.proposer(r) != m.cfg.Seat && m.wishes[m.proposer(r)] < m.r {
 		r = m.worthWaiting(r + 1)
 	}
 	return r

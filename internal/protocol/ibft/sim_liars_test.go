@@ -17,6 +17,10 @@ const (
 	idler fault = "idler" // they vote, but never propose
 	twins fault = "twins" // each runs twice, in chaos
 
+	tardy  fault = "tardy"  // all that they send is a second late
+	clique fault = "clique" // they vote only in each other's turns, which they use up, as the lab's lockers do
+	framer fault = "framer" // they use up their turns; all but the Abstainers vote at once, to keep honest seats out of seals
+
 	// The scripted liars act as one, read every timer, and have messages that take no time. In an honest
 	// turn they cast no vote and claim to have left. They serve no block, and their blocks order nothing.
 	burn   fault = "burn"   // no proposal

@@ -121,8 +121,20 @@ func (b *Block) Verify(ledger digest.Hash, c *committee.Committee) error {
 	return b.Header.Verify(ledger, c, &b.Seal)
 }
 
+// Room returns an empty buffer with room for a block that has this body, but for its notes and committees.
+// Growing a buffer to a full block's size would allocate five times as much.
+func (b *Body) Room() []byte {
+	size := 8 << 10
+	for i := range b.Entries {
+		size += b.Entries[i].Certificate.Size() + 4 + len(b.Entries[i].Counted)
+	}
+	return make([]byte, 0, size)
+}
+
+func (b *Body) digest() digest.Hash { return digest.Sum(digest.BlockBody, wire.Append(b.Room(), b)) }
+
 func (b *Block) checkBody() error {
-	if digest.Of(digest.BlockBody, &b.Body) != b.Header.Body {
+	if b.Body.digest() != b.Header.Body {
 		return code.BadBlock.Errorf("block %d: the body is not the one that its header names", b.Header.Height)
 	}
 	return nil
@@ -136,7 +148,7 @@ func (b *Block) summarize() {
 		h.Trades += b.Body.Entries[i].Counted.Len()
 	}
 	h.EntriesRoot = b.entryTree().Root()
-	h.Body = digest.Of(digest.BlockBody, &b.Body)
+	h.Body = b.Body.digest()
 	if b.Body.Next != nil {
 		h.Next = b.Body.Next.Hash()
 	}

@@ -16,6 +16,8 @@ type Offer struct {
 	// Counted may name trades of the batch that an earlier block counted. It spares their
 	// look-ups and never changes the block, so nodes need not agree on how many they know of.
 	Counted batch.Bitmap
+	// IDs may hold those of the manifest's trades, which spares hashing them.
+	IDs []share.ID
 }
 
 // lookUp is index.Saved for the IDs of the offer's trades, but does not ask about those in Counted.
@@ -107,20 +109,19 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 // nothing beyond its batch's earlier entries in this block is left out.
 func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry, error) {
 	total := 0
-	for _, o := range offers[:min(len(offers), MaxEntries)] {
+	for _, o := range offers {
 		total += o.Manifest.Len()
 	}
 	var (
 		entries []Entry
-		placed  = make(map[share.ID]struct{}, min(total, MaxListed))
-		ids     [batch.MaxTrades]share.ID
+		placed  = newIDSet(min(total, MaxListed))
 		saved   [batch.MaxTrades]bool
 		room    = rules.entryBytes
 		listed  int
 		earlier = make(map[batch.ID]batch.Bitmap) // what this block's entries of each batch accept
 	)
 	for _, o := range offers {
-		count, size := o.Manifest.Len(), len(wire.Marshal(o.Certificate))
+		count, size := o.Manifest.Len(), o.Certificate.Size()
 		if size > room || len(entries) == rules.entries || listed+count > rules.listed || o.Certificate.Count != count ||
 			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
 			continue
@@ -128,25 +129,26 @@ func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry
 		accepted := o.Certificate.Accepted(s.Committee.Size())
 		covered, repeated := earlier[o.Certificate.Batch]
 		had := covered.Len()
-		for i := range accepted.Each() {
-			covered.Set(i)
-		}
+		covered.SetAll(accepted)
 		if repeated && covered.Len() == had {
 			continue
 		}
 		earlier[o.Certificate.Batch] = covered
 		room, listed = room-size, listed+count
-		copy(ids[:count], share.IDs(o.Manifest.Commitments))
-		if err := o.lookUp(index, ids[:count], saved[:count]); err != nil {
+		ids := o.IDs
+		if ids == nil {
+			ids = share.IDs(o.Manifest.Commitments)
+		}
+		if err := o.lookUp(index, ids, saved[:count]); err != nil {
 			return nil, code.Internal.Errorf("looking for duplicates: %v", err)
 		}
 		e := Entry{Certificate: *o.Certificate}
-		for i, id := range ids[:count] {
+		placed.begin(ids)
+		for i := range ids {
 			if !accepted.Has(i) || saved[i] {
 				continue
 			}
-			before := len(placed)
-			if placed[id] = struct{}{}; len(placed) > before {
+			if placed.add(i) {
 				e.Counted.Set(i)
 			}
 		}

@@ -79,7 +79,8 @@ func (s *Store) tradesOf(b *ledger.Block) ([]share.ID, error) {
 		if err != nil {
 			return nil, fmt.Errorf("block %d needs the manifest of batch %v: %w", b.Header.Height, id, err)
 		}
-		for i, trade := range share.IDs(m.Commitments) {
+		ids, _ := s.listed.get(id, m)
+		for i, trade := range ids {
 			if entry.Counted.Has(i) {
 				saved = append(saved, trade)
 			}

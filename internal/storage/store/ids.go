@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,9 @@ const (
 	maxLookupBuckets = 1024
 	// leastKept bounds the IDs that stay in memory although the index has them, until traffic is heavy.
 	leastKept = 1 << 21
+	// probeGroup is how many IDs have their slots loaded in one tight loop before they are probed.
+	// A bucket's slots outgrow a core's cache, and the misses then overlap.
+	probeGroup = 64
 )
 
 // A tail is what follows the birth in an ID.
@@ -74,8 +78,8 @@ func newIDs(index *index) *ids {
 
 // probe returns the slot that holds t, or the free one where it belongs, and the
 // high bits of a slot for t.
-func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
-	hash, mask := maphash.Bytes(seed, t[:]), uint32(len(b.slots)-1)
+func (b *bucket) probe(hash uint64, t *tail) (slot *uint32, tag uint32) {
+	mask := uint32(len(b.slots) - 1)
 	tag = uint32(hash>>32) &^ mask
 	for i := uint32(hash); ; i++ {
 		slot = &b.slots[i&mask]
@@ -85,10 +89,12 @@ func (b *bucket) probe(seed maphash.Seed, t *tail) (slot *uint32, tag uint32) {
 	}
 }
 
-// position returns 0 for an ID that is not in the bucket.
-func (b *bucket) position(seed maphash.Seed, t *tail) uint64 {
-	b.fillSlots(seed)
-	if slot, _ := b.probe(seed, t); *slot != 0 {
+// home returns what the slot holds at which a probe begins.
+func (b *bucket) home(hash uint64) uint32 { return b.slots[uint32(hash)&uint32(len(b.slots)-1)] }
+
+// position returns 0 for an ID that is not in the bucket. The slots must be filled.
+func (b *bucket) position(hash uint64, t *tail) uint64 {
+	if slot, _ := b.probe(hash, t); *slot != 0 {
 		return b.entries[*slot&uint32(len(b.slots)-1)-1].position
 	}
 	return 0
@@ -101,9 +107,22 @@ func (b *bucket) fillSlots(seed maphash.Seed) {
 		n = cap(b.entries)
 		b.slots, b.slotted = make([]uint32, 1<<bits.Len(uint(n+n/2))), 0
 	}
-	for ; b.slotted < len(b.entries); b.slotted++ {
-		if slot, tag := b.probe(seed, &b.entries[b.slotted].tail); *slot == 0 {
-			*slot = tag | uint32(b.slotted+1)
+	for b.slotted < len(b.entries) {
+		group := b.entries[b.slotted:min(b.slotted+probeGroup, len(b.entries))]
+		var hashes [probeGroup]uint64
+		for i := range group {
+			hashes[i] = maphash.Bytes(seed, group[i].tail[:])
+		}
+		var loaded uint32
+		for i := range group {
+			loaded += b.home(hashes[i])
+		}
+		runtime.KeepAlive(loaded)
+		for i := range group {
+			b.slotted++
+			if slot, tag := b.probe(hashes[i], &group[i].tail); *slot == 0 {
+				*slot = tag | uint32(b.slotted)
+			}
 		}
 	}
 }
@@ -183,23 +202,51 @@ func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
 func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []int, err error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	var places [probeGroup]idPlace
 	for i := range ids {
-		id := &ids[i]
-		b := x.buckets[id.Birth()]
-		if b == nil && len(x.buckets) < maxLookupBuckets {
-			b = x.newBucket(id.Birth())
+		if i%probeGroup == 0 {
+			x.locate(ids[i:min(i+probeGroup, len(ids))], &places)
 		}
-		if b == nil {
+		id, at := &ids[i], places[i%probeGroup]
+		if at.bucket == nil {
 			unsure = append(unsure, i)
-		} else if position := b.position(x.seed, (*tail)(id[4:])); position != 0 {
+		} else if position := at.bucket.position(at.hash, (*tail)(id[4:])); position != 0 {
 			found(i, position)
-		} else if complete, err := x.complete(b, id.Birth()); err != nil {
+		} else if complete, err := x.complete(at.bucket, id.Birth()); err != nil {
 			return nil, err
 		} else if !complete {
 			unsure = append(unsure, i)
 		}
 	}
 	return unsure, nil
+}
+
+// An idPlace is where to probe for an ID. It has no bucket if there is no room for one.
+type idPlace struct {
+	bucket *bucket
+	hash   uint64
+}
+
+// locate readies the buckets of a group of IDs for probing. x.mu is held.
+func (x *ids) locate(group []share.ID, places *[probeGroup]idPlace) {
+	for i := range group {
+		id := &group[i]
+		b := x.buckets[id.Birth()]
+		if b == nil && len(x.buckets) < maxLookupBuckets {
+			b = x.newBucket(id.Birth())
+		}
+		if b != nil {
+			b.fillSlots(x.seed)
+		}
+		places[i] = idPlace{b, maphash.Bytes(x.seed, id[4:])}
+	}
+	var loaded uint32
+	for _, at := range places[:len(group)] {
+		if at.bucket != nil {
+			loaded += at.bucket.home(at.hash)
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // A coldBucket is what a bucket held, and the index lacked, when a checkpoint began.

@@ -35,7 +35,7 @@ func open(fsys disk.FS, dir string, limits limits) (*Store, error) {
 }
 
 func newStore(limits limits) *Store {
-	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), guides: newGuides(), fault: newFault()}
+	s := &Store{limits: limits, cache: newCache(limits.cacheBytes), guides: newGuides(), listed: newListed(), fault: newFault()}
 	rand.Read(s.run[:])
 	s.base.Store(new(Base))
 	return s

@@ -92,6 +92,7 @@ type Store struct {
 	ids     *ids
 	cache   *cache
 	guides  *guides
+	listed  *listed
 	fault   *fault
 	run     [8]byte // drawn at each start
 
