@@ -162,3 +162,8 @@ It ran 3cab470, whose product differs from 88e613a's by one unused function, and
 and 8,551 trades met `stale_epoch`. What those controllers were computing was not profiled. The second closing had a p99 of 1.3 s in its worst second.
 
 **Across three sites the median doubles,** to 622 ms, so the aim of a p99 of 700 ms is out of reach for a trade that takes this many round trips. Hosts also took a quarter to a third of two late load machines.
+
+## The question of the tenth cluster, written before it
+
+Rounds are now cheaper for large blocks, slow proposers get short turns, and controllers do less at a closing. Each was shown only in simulation or on one machine.
+Do they help at full size, or does a shorter wait fail honest turns on crowded machines? `siege`, `two_handovers` and `lockers` answer that while there is still time to take a change out.
