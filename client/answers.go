@@ -11,118 +11,71 @@ import (
 // leastSent is what a gateway must send in each callTimeout to keep a large call open. It is more than pings take.
 const leastSent = 1 << 10
 
-// listenEvery is how often a call of a stream looks whether bytes are arriving.
+// listenEvery is how often a large call looks whether bytes are arriving.
 const listenEvery = callTimeout / 60
 
-// answers is what the attempts of one race have seen of their large answers.
-type answers struct {
-	transfer *transfer // or nil outside a stream
-
-	mu      sync.Mutex
-	longest map[*gateway]timing
-}
-
-// A timing is how one call's answer came.
+// A timing is how the longest large call of one attempt went. An attempt makes its calls one after another.
 type timing struct {
 	took    time.Duration // until its last byte
 	waited  time.Duration // until its first byte
-	silence time.Duration // the longest part of that wait in which no answer of the stream used the link
+	silence time.Duration // the longest time in which no gateway's bytes arrived
 }
 
-type answersKey struct{}
-
-func newAnswers(ctx context.Context) *answers {
-	t, _ := ctx.Value(transferKey{}).(*transfer)
-	if t == nil {
-		return new(answers)
-	}
-	return &answers{transfer: t, longest: make(map[*gateway]timing)}
-}
-
-// won tells the stream's transfer, if there is one, how the gateway that served it did.
-func (a *answers) won(g *gateway) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.transfer != nil {
-		a.transfer.winner = a.longest[g]
-	}
-}
+type timingKey struct{}
 
 // largeCall makes a call whose answer may be large. It has as long as the link needs, unless its gateway falls silent.
-func largeCall[T any](ctx context.Context, g *gateway, call func(context.Context) (T, error)) (T, error) {
-	a, racing := ctx.Value(answersKey{}).(*answers)
-	if !racing {
-		a = newAnswers(ctx)
-	}
-	calling, cancel := context.WithCancel(ctx)
-	defer cancel()
-	tick := callTimeout
-	if a.transfer != nil {
-		tick = listenEvery
-	}
-	this, received := &answer{answers: a, from: g, began: time.Now()}, g.api.Received()
-	watch := time.AfterFunc(tick, func() {
-		this.listen(calling, received, tick)
-		cancel()
-	})
-	defer watch.Stop()
-
-	response, err := call(api.WithProgress(calling, func() { this.heard(true) }))
-	this.end(err)
-	if err != nil && calling.Err() != nil && ctx.Err() == nil {
+func largeCall[T any](ctx context.Context, l *Ledger, g *gateway, call func(context.Context) (T, error)) (T, error) {
+	calling, cancel := context.WithCancelCause(ctx)
+	began, silence := time.Now(), make(chan time.Duration, 1)
+	go func() {
+		silence <- l.listen(calling, g)
+		cancel(errNoAnswer)
+	}()
+	waited := sync.OnceValue(func() time.Duration { return time.Since(began) })
+	response, err := call(api.WithProgress(calling, func() {
+		waited()
+		g.arrived.Store(time.Now().UnixNano())
+	}))
+	cancel(nil)
+	if err != nil && context.Cause(calling) == errNoAnswer {
 		err = context.DeadlineExceeded
+	}
+	if longest, racing := ctx.Value(timingKey{}).(*timing); racing && err == nil && time.Since(began) >= longest.took {
+		*longest = timing{time.Since(began), waited(), <-silence}
 	}
 	return response, err
 }
 
-// listen returns once a gateway has sent too little for a callTimeout, or ctx has ended. It looks at the
-// socket's count, because an answer shows only when a TLS record is whole, which takes a slow link seconds.
-func (a *answer) listen(ctx context.Context, received int64, tick time.Duration) {
-	for silent := tick; ; silent += tick {
-		if count := a.from.api.Received(); count-received >= leastSent {
-			received, silent = count, 0
-			a.heard(false)
-		}
-		if silent >= callTimeout || !outlasts(ctx, tick) {
-			return
-		}
+// listen returns the link's longest silence, once ctx has ended or g has sent too little for a callTimeout. It looks
+// at the sockets' counts, because an answer shows only when a TLS record is whole, which takes a slow link seconds.
+func (l *Ledger) listen(ctx context.Context, g *gateway) (longest time.Duration) {
+	own, all := meter{g.api.Received(), time.Now()}, meter{l.received(), time.Now()}
+	for ctx.Err() == nil && own.silence(g.api.Received()) < callTimeout {
+		all.silence(l.received())
+		outlasts(ctx, listenEvery)
+		longest = max(longest, time.Since(all.heard))
 	}
+	return longest
 }
 
-// An answer is one that a large call is waiting for.
-type answer struct {
-	*answers
-	from  *gateway
-	began time.Time
-
-	// These are under the lock of the answers.
-	timing
-	begun, over bool
+// received returns the bytes that have come from the gateways in use.
+func (l *Ledger) received() (bytes int64) {
+	for _, g := range l.inUse() {
+		bytes += g.api.Received()
+	}
+	return bytes
 }
 
-// heard takes note of bytes from the gateway, which may be known to be part of this answer.
-func (a *answer) heard(own bool) {
-	now := time.Now()
-	silence := min(now.Sub(a.began), a.transfer.hear(now))
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.begun || a.over {
-		return
-	}
-	a.begun, a.waited, a.silence = own, now.Sub(a.began), max(a.silence, silence)
-	if own {
-		a.from.arriving.Add(1)
-	}
+// A meter notes when a count of bytes last grew by leastSent.
+type meter struct {
+	count int64
+	heard time.Time
 }
 
-func (a *answer) end(err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.over, a.took = true, time.Since(a.began)
-	if err == nil && a.transfer != nil && a.took >= a.longest[a.from].took {
-		a.longest[a.from] = a.timing
+// silence takes the present count, and returns for how long it has not grown.
+func (m *meter) silence(count int64) time.Duration {
+	if count-m.count >= leastSent || count < m.count { // a sum falls when a gateway is removed
+		m.count, m.heard = count, time.Now()
 	}
-	if a.begun {
-		a.from.arriving.Add(-1)
-	}
+	return time.Since(m.heard)
 }

@@ -38,7 +38,7 @@ type congestion struct {
 	dividing bool        // an entry is being fetched in parts
 
 	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
-	heard   time.Time     // when bytes of an answer last arrived
+	heard   meter         // of the bytes from all gateways
 	served  time.Time     // when an answer was last verified
 	took    time.Duration // by that answer
 	turn    int           // among the gateways
@@ -138,14 +138,14 @@ func (t *transfer) inTurn(m *Member) *Member {
 
 // hold returns how long a transfer's first attempt should have before a hedge shares the link with it. That is zero unless
 // answers are slow and bytes are arriving, so gateways that hang hold nothing back. The transfer may be nil.
-func (t *transfer) hold(patience time.Duration, now time.Time) time.Duration {
+func (t *transfer) hold(l *Ledger) time.Duration {
 	if t == nil {
 		return 0
 	}
 	c := t.link
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.took <= patience || now.Sub(c.heard) > targetDelay {
+	if c.took <= l.options.Patience || c.heard.silence(l.received()) > targetDelay {
 		return 0
 	}
 	return min(max(2*c.took, 2*targetDelay), 4*targetDelay)
@@ -185,7 +185,7 @@ func (c *congestion) watch(ctx context.Context, m *Member, since time.Time, rese
 // hangUp closes the connections over which large answers are arriving, since the rest of those would hold up the next.
 func (l *Ledger) hangUp() {
 	for _, g := range l.inUse() {
-		if g.arriving.Load() > 0 {
+		if time.Since(time.Unix(0, g.arrived.Load())) < callTimeout {
 			g.api.HangUp()
 		}
 	}
@@ -280,17 +280,4 @@ func (c *congestion) pageBytes() uint32 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return uint32(min(c.window/2, windowBytes))
-}
-
-// hear notes that bytes have arrived, and returns for how long none had. The transfer may be nil.
-func (t *transfer) hear(now time.Time) time.Duration {
-	if t == nil {
-		return 0
-	}
-	c := t.link
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	silence := now.Sub(c.heard)
-	c.heard = now
-	return silence
 }

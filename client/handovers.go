@@ -42,7 +42,7 @@ func (f *committeeFetch) learn(ctx context.Context, epoch uint64) error {
 	if _, err := v.Committee(epoch); err == nil && epoch > 0 {
 		return nil // a fetch ended just before this one began
 	}
-	data, err := largeCall(ctx, f.from, func(ctx context.Context) ([]byte, error) {
+	data, err := largeCall(ctx, f.ledger, f.from, func(ctx context.Context) ([]byte, error) {
 		return f.from.api.Committee(ctx, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
 	})
 	if err != nil {
@@ -150,7 +150,7 @@ func (f *committeeFetch) seekAnchors(ctx context.Context) {
 func (f *committeeFetch) askForAnchor(ctx context.Context, g *gateway) {
 	l, began := f.ledger, time.Now()
 	_, err, _ := g.following.Do("anchor", func() (any, error) {
-		page, err := largeCall(ctx, g, func(ctx context.Context) ([]byte, error) {
+		page, err := largeCall(ctx, f.ledger, g, func(ctx context.Context) ([]byte, error) {
 			return g.api.Page(ctx, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
 		})
 		if err != nil || len(page) == 0 {

@@ -193,7 +193,7 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 	if running <= r.hedges {
 		return at, false
 	}
-	if hold := r.transfer.hold(r.patience, now); hold > 0 && r.hedges == 0 {
+	if hold := r.transfer.hold(r.ledger); hold > 0 && r.hedges == 0 {
 		return at.Add(hold), true
 	}
 	wait := r.overdue

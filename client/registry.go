@@ -12,7 +12,7 @@ import (
 // proves the later one, and returns the later header instead of h. An honest gateway
 // gives that of the tip, so one from before the pin has to be confirmed, unless it moved the pin.
 func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (record *ledger.RegistryRecord, at *ledger.Header, err error) {
-	data, err := largeCall(ctx, g, func(ctx context.Context) ([]byte, error) { return g.api.Registry(ctx, m.credential, h.Height) })
+	data, err := largeCall(ctx, m.ledger, g, func(ctx context.Context) ([]byte, error) { return g.api.Registry(ctx, m.credential, h.Height) })
 	if err != nil {
 		return nil, nil, err
 	}
