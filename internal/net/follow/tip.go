@@ -28,6 +28,11 @@ const (
 
 	// A dealer that takes this long to answer with no claim has been waiting for a block that is undecided.
 	undecidedAfter = 250 * time.Millisecond
+
+	// A dealer that has yet to take its seat is asked again after seatingPause, and then after half
+	// of the time that has passed, until that is seatingPatience.
+	seatingPause    = 20 * time.Millisecond
+	seatingPatience = time.Second
 )
 
 // A Tip is the highest block header that any node has proven.
@@ -92,7 +97,20 @@ func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *l
 
 // ProveTip asks the latest dealers that v knows for a proof of the tip that a third
 // party can check. The caller fills in its Inclusion.
+//
+// If the epoch closes meanwhile, it asks the next committee. A failure then would
+// send the members of all gateways to try other gateways, at the worst moment.
 func ProveTip(ctx context.Context, network peer.Network, v *ledger.Verifier, challenge digest.Hash) (*attest.TipProof, error) {
+	asked := v.Latest()
+	proof, err := proveTipOnce(ctx, network, v, challenge)
+	if err != nil && v.Latest() != asked {
+		return proveTipOnce(ctx, network, v, challenge)
+	}
+	return proof, err
+}
+
+// proveTipOnce asks one committee, and fails as soon as v learns of another.
+func proveTipOnce(ctx context.Context, network peer.Network, v *ledger.Verifier, challenge digest.Hash) (*attest.TipProof, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := newTipPoll(v, challenge)
@@ -177,16 +195,24 @@ func (p *tipPoll) ask(ctx context.Context, nodes []remote.Node) {
 	}
 }
 
-// call asks one node. A patient poll outlasts a slow block, which would otherwise fail the
-// proofs of all gateways together, and send all their members to try other gateways.
+// call asks one node. A patient poll outlasts a slow block and a new committee's start, which would
+// otherwise fail the proofs of all gateways together, and send all their members to try other gateways.
 func (p *tipPoll) call(ctx context.Context, from remote.Node, request remote.TipRequest) (*remote.TipReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	for {
+	for first := time.Now(); ; {
 		began := time.Now()
 		reply, err := from.Tip(ctx, request)
-		if err != nil || !p.patient || reply.Claim != nil || len(reply.Later) > 0 || time.Since(began) < undecidedAfter || ctx.Err() != nil {
+		if err != nil || !p.patient || reply.Claim != nil || len(reply.Later) > 0 || ctx.Err() != nil {
 			return reply, err
+		}
+		if time.Since(began) >= undecidedAfter {
+			continue
+		}
+		waited := time.Since(first)
+		seating := reply.Tip != nil && reply.Tip.Header.Epoch+1 == request.Epoch && waited < seatingPatience
+		if !seating || !Sleep(ctx, max(seatingPause, waited/2)) {
+			return reply, nil
 		}
 	}
 }

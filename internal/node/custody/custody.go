@@ -111,6 +111,7 @@ type Keeper struct {
 	alarm       alarm
 	noticed     time.Time // the last moment at which no notice ran
 	stagger     stagger
+	fanOut      fanOut
 
 	lockedOut  atomic.Bool
 	whispers   chan whisper                  // has room for every seat's

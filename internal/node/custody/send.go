@@ -35,9 +35,12 @@ func (k *Keeper) Whisper(seat int, from sign.PublicKey, message []byte) {
 
 func (k *Keeper) send(host Host, s *ledger.State, out handover.Output) {
 	for _, note := range out.Notes {
-		k.post(host, s.Committee, note, s.Committee.Size().All())
+		k.post(host, s.Committee, note, k.fanOut.recipients(s, k.ID, note))
 	}
 	if out.Rekey != nil {
+		if out.RekeyTo == s.Committee.Size().All() {
+			out.RekeyTo = k.fanOut.recipients(s, k.ID, out.Rekey)
+		}
 		k.post(host, s.Committee, out.Rekey, out.RekeyTo)
 	}
 	if out.Reset != nil {
