@@ -310,7 +310,9 @@ func (x *LookupResponse) GetAbsence() []byte {
 type TipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 random bytes.
-	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The epoch after the caller's latest, if it holds the hint of that committee.
+	HintedEpoch   uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,10 +354,19 @@ func (x *TipRequest) GetChallenge() []byte {
 	return nil
 }
 
+func (x *TipRequest) GetHintedEpoch() uint64 {
+	if x != nil {
+		return x.HintedEpoch
+	}
+	return 0
+}
+
 type TipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A sealed header, and a quorum's signed claims that no block follows it.
-	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// If the hinted epoch has begun: what makes the hint a proven committee.
+	Completion    []byte `protobuf:"bytes,2,opt,name=completion,proto3" json:"completion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,13 @@ func (*TipResponse) Descriptor() ([]byte, []int) {
 func (x *TipResponse) GetProof() []byte {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *TipResponse) GetCompletion() []byte {
+	if x != nil {
+		return x.Completion
 	}
 	return nil
 }
@@ -1865,12 +1883,16 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"D\n" +
 	"\x0eLookupResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\aabsence\x18\x02 \x01(\fR\aabsence\"*\n" +
+	"\aabsence\x18\x02 \x01(\fR\aabsence\"M\n" +
 	"\n" +
 	"TipRequest\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"#\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12!\n" +
+	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"C\n" +
 	"\vTipResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"|\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1e\n" +
+	"\n" +
+	"completion\x18\x02 \x01(\fR\n" +
+	"completion\"|\n" +
 	"\x10CommitteeRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +

@@ -249,7 +249,12 @@ func (f *fake) Tip(_ context.Context, r *api.TipRequest) (*api.TipResponse, erro
 	if err != nil {
 		return nil, err
 	}
-	return &api.TipResponse{Proof: wire.Marshal(proof)}, nil
+	response := &api.TipResponse{Proof: wire.Marshal(proof)}
+	if n := f.get().notice; n != nil && r.HintedEpoch > 0 {
+		n.claimed.Store(true)
+		response.Completion = n.coming.Load().Completion()
+	}
+	return response, nil
 }
 
 func (f *fake) honestTip(challenge digest.Hash) (*attest.TipProof, error) {

@@ -89,3 +89,21 @@ func TestAHintSparesAFetchAndIsNeverTrusted(t *testing.T) {
 		})
 	}
 }
+
+// A member that trades by name hears of the closing from the proof of the tip, before it has split anything.
+func TestAHintSparesAFetchForATradeByName(t *testing.T) {
+	t.Parallel()
+	for hint := range hints {
+		t.Run(hint, func(t *testing.T) {
+			t.Parallel()
+			g := newGrid(t)
+			m := g.connect(t, client.Options{Patience: ample, Roster: g.first}).Member(readtest.Author).Via("good")
+			meetAClosing(t, g.good, hint, func() {
+				to, err := m.Resolve(within(t, time.Minute), "bob")
+				g.must(err)
+				_, err = m.Submit(within(t, time.Minute), to, body)
+				g.must(err)
+			})
+		})
+	}
+}

@@ -72,3 +72,15 @@ func TestTypeScriptSparesAFetchByAHintAndNeverTrustsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTypeScriptSparesAFetchForATradeByName(t *testing.T) {
+	for hint := range hints {
+		t.Run(hint, func(t *testing.T) {
+			t.Parallel()
+			g, ts := newGrid(t), newScript(t)
+			g.enact(g.withGateways(g.good))
+			submit := request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+			meetAClosing(t, g.good, hint, func() { ts.saves(g.Genesis, submit) })
+		})
+	}
+}

@@ -38,6 +38,14 @@ func (g *gateway) notice() *notice {
 	return nil
 }
 
+// completion returns what makes a member's hint a proven committee, or nil unless the hinted epoch is the latest.
+func (g *gateway) completion(hintedEpoch uint64) []byte {
+	if latest := g.verifier.LatestProven(); hintedEpoch > 1 && latest.Epoch == hintedEpoch {
+		return g.committees.encodeLatest(latest).completion
+	}
+	return nil
+}
+
 // fetchWithinMs returns the time over which members should spread their fetches of the hint, or 0 if there is none.
 // That is half of what is left, so that a fetch over a slow link ends before the closing too.
 func (n *notice) fetchWithinMs() uint32 {

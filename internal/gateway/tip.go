@@ -32,7 +32,7 @@ func (g *gateway) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse,
 	}
 	proof := *shared
 	proof.Inclusion = inclusion
-	return &api.TipResponse{Proof: wire.Marshal(&proof)}, nil
+	return &api.TipResponse{Proof: wire.Marshal(&proof), Completion: g.completion(r.HintedEpoch)}, nil
 }
 
 // proveTip puts the root of a batch of members' challenges to the dealers.
