@@ -132,7 +132,7 @@ func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Co
 }
 
 func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
-	p, release, err := sv.lookBackAt(ctx, from, sv.anyArchived(*ids...))
+	p, release, err := sv.supplyRepair(ctx, from, sv.anyArchived(*ids...))
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,7 @@ func (sv *server) serveSnapshots(ctx context.Context, from peer.Caller, _ *noReq
 }
 
 func (sv *server) serveSnapshotPiece(ctx context.Context, from peer.Caller, r *remote.SnapshotRequest) ([]byte, error) {
-	p, release, err := sv.lookBackAt(ctx, from, join.Archived(r))
+	p, release, err := sv.supplyRepair(ctx, from, join.Archived(r))
 	if err != nil {
 		return nil, err
 	}

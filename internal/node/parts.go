@@ -86,7 +86,8 @@ type server struct {
 	snapshots    *join.Server
 	sittingProof atomic.Pointer[encodedCommittee]
 	lookingBack  *slots // for dealers and gateways that read history
-	trailing     *slots // for others that do
+	repairing    *slots // for the repairs of dealers and winners
+	trailing     *slots // for others that do either
 	following    *slots // for others that ask for the tip
 	recalling    *slots // for dealers and gateways that read what the store has dropped
 	replaying    *slots // for others that do
@@ -178,6 +179,7 @@ func newNode(self sign.PublicKey) *node {
 	n.server = &server{
 		replica:     r,
 		lookingBack: newSlots(lookBackSlots),
+		repairing:   newSlots(repairSlots()),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		recalling:   newRationedSlots(coldSlots, coldTurns),
 		replaying:   newRationedSlots(outsiderSlots, outsiderSlots/2),

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,15 +50,14 @@ func (d *stuckDisk) Open(name string, opts ...vfs.OpenOption) (disk.File, error)
 	return nil, errors.New("stuck")
 }
 
-// One standby can have 4,096 calls open. Each that reads history holds a thread
-// and megabytes, and the runtime ends a process that has 10,000 threads.
-func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
+// uncachedHistory returns a store with one batch, which it must read from the disk.
+func uncachedHistory(t *testing.T) (*ledgertest.Ledger, *stuckDisk, *store.Store, batch.ID) {
 	l, fs := ledgertest.New(t, 4), &stuckDisk{FS: disk.OS}
 	history, err := store.Open(fs, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer history.Close()
+	t.Cleanup(func() { history.Close() })
 	offer := l.Offer(nil, l.Draft())
 	id := offer.Certificate.Batch
 	err = errors.Join(history.PutManifest(id, offer.Manifest), history.PutColumns(id, make([]batch.Column, 1)))
@@ -71,7 +71,13 @@ func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return l, fs, history, id
+}
 
+// One standby can have 4,096 calls open. Each that reads history holds a thread
+// and megabytes, and the runtime ends a process that has 10,000 threads.
+func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
+	l, fs, history, id := uncachedHistory(t)
 	liar := l.State.Committee.Seats[1].Key
 	for method, request := range map[peer.Method][]byte{
 		remote.Blocks: wire.Marshal(&remote.BlocksRequest{Height: 1}), remote.Manifest: id[:], remote.Columns: id[:],
@@ -93,6 +99,36 @@ func TestHistoryIsReadForFewCallsAtOnce(t *testing.T) {
 			calls.Wait()
 		})
 	}
+}
+
+// A dealer acknowledges a live batch only once it has its spares, and winners ask for thousands of old columns.
+func TestRepairsLeaveRoomForALiveBatchsSpares(t *testing.T) {
+	l, fs, history, id := uncachedHistory(t)
+	seats := l.State.Committee.Seats
+	bubble.Test(t, func(t *testing.T) {
+		n, network := bare(l, seats[0].Key), switchboard{handlers: make(map[peer.Method]peer.Handler)}
+		n.store, n.Network, fs.gate = history, network, make(chan struct{})
+		n.serve()
+		var repairs sync.WaitGroup
+		defer repairs.Wait()
+		defer close(fs.gate)
+		for i := range 1000 {
+			repairs.Go(func() { network.handlers[remote.Columns](t.Context(), n.caller(seats[1+i%3].Key), id[:]) })
+		}
+		synctest.Wait()
+		if reads := int(fs.reads.Load()); reads == 0 || reads > repairSlots() {
+			t.Errorf("%d repairs are read at once", reads)
+		}
+
+		live := remote.SpareRequest{Batch: batch.ID{9}, Seat: 2}
+		n.dealer.covers.relayed.Store(live.Batch, []batch.Column{{Seat: live.Seat, Pieces: []byte("spare")}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		spare, err := network.handlers[remote.Spare](ctx, n.caller(seats[1].Key), wire.Marshal(&live))
+		if string(spare) != "spare" {
+			t.Errorf("the spare waited behind repairs: %v", err)
+		}
+	})
 }
 
 // A node with a stale tip takes only a small status, and must still hear a dealer that lacks many batches.

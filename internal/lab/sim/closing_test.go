@@ -45,13 +45,11 @@ func TestAClosingSendsNoControllerToAnotherGateway(t *testing.T) {
 		slowestTrade := func() time.Duration {
 			var trading sync.WaitGroup
 			took := make([]time.Duration, controllers)
-			res := make([]time.Duration, controllers) //X
 			for i, m := range members {
 				trading.Go(func() {
 					began := time.Now()
 					to, err := m.Resolve(c.Context(), card.Name)
 					must(t, err)
-					res[i] = time.Since(began) //X
 					receipt, err := m.Submit(c.Context(), to, []byte{1})
 					must(t, err)
 					took[i], epochs[i] = time.Since(began), receipt.Epoch
@@ -59,7 +57,6 @@ func TestAClosingSendsNoControllerToAnotherGateway(t *testing.T) {
 				time.Sleep(20 * time.Millisecond)
 			}
 			trading.Wait()
-			t.Log(slices.Max(res), slices.Max(took), res[slices.Index(took, slices.Max(took))], slices.Index(epochs, 2), dials.Load()) //X
 			return slices.Max(took)
 		}
 
