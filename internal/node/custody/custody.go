@@ -109,7 +109,6 @@ type Keeper struct {
 	spare       []byte                // what the spare should contain; nil if there is none yet
 	seated      uint64                // one more than the epoch that the host was last told of
 	alarm       alarm
-	noticed     time.Time // the last moment at which no notice ran
 	stagger     stagger
 	fanOut      fanOut
 
@@ -231,6 +230,10 @@ func (k *Keeper) retire(ctx context.Context, host Host) error {
 func (k *Keeper) drive(ctx context.Context, host Host) error {
 	seconds := time.NewTicker(time.Second)
 	defer seconds.Stop()
+	ctx, cancel := context.WithCancel(ctx)
+	dialler := &dialler{network: k.Network, self: k.ID}
+	defer dialler.dials.Wait()
+	defer cancel()
 	var mended time.Time
 	for {
 		changed := host.Changed()
@@ -248,6 +251,9 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		}
 		if err != nil {
 			return err
+		}
+		if !k.Volatile {
+			dialler.step(ctx, s)
 		}
 		tick := seconds.C
 		if _, seated := s.Committee.SeatOf(k.ID); seated || s.Handover.Status().Phase != handover.Idle {

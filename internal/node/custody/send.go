@@ -1,9 +1,6 @@
 package custody
 
 import (
-	"slices"
-	"time"
-
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -51,24 +48,6 @@ func (k *Keeper) send(host Host, s *ledger.State, out handover.Output) {
 	}
 	for _, m := range out.Direct {
 		k.Network.Send(remote.Dealer(k.Network, m.To).Addr, remote.Whisper, wire.Marshal((*remote.Whispered)(&m.Body)))
-	}
-	k.dialWinners(s)
-}
-
-// dialWinners has a winner dial the others ahead of time, so that their first block is prompt. That is 4,032
-// handshakes among 64. If the ledger gives notice, they are spread over its first half, when nothing else is to be done.
-func (k *Keeper) dialWinners(s *ledger.State) {
-	winners := s.Handover.Incoming()
-	own := slices.IndexFunc(winners, func(n committee.Node) bool { return n.Key == k.ID })
-	notice, count := noticeOf(s), len(winners)-1
-	if s.Handover.Coming() == nil {
-		k.noticed = time.Now()
-	}
-	if notice > 0 {
-		count = int(float64(count) * min(1, 2*time.Since(k.noticed).Seconds()/notice.Seconds()))
-	}
-	for i := 1; own >= 0 && i <= count; i++ {
-		remote.At(k.Network, winners[(own+i)%len(winners)]).Up()
 	}
 }
 
