@@ -146,3 +146,26 @@ func TestALongWaitForTurnsStretchesTheBeatAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBeatOutlastsAClosing(t *testing.T) {
+	const near, far = 50 * time.Millisecond, 700 * time.Millisecond
+	b := beat{period: batch.ShortestBeat}
+	observe := func(blocks int, took time.Duration) {
+		for range blocks {
+			b.observe(took)
+		}
+	}
+	observe(1, near)
+	b = b.next().next() // one epoch orders nothing
+	observe(2*blocksToStretch, far)
+	if b.period != batch.LongestBeat {
+		t.Errorf("a queue from the new committee's first block on left the beat at %v", b.period)
+	}
+	if period := b.next().period; period != batch.LongestBeat {
+		t.Errorf("a closing cut the beat to %v", period)
+	}
+	observe(blocksToSettle+2*blocksToShrink, far)
+	if b.period != batch.ShortestBeat {
+		t.Errorf("dealers that are only further away kept the beat at %v", b.period)
+	}
+}

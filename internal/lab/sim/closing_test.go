@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // Each controller has its own client, and makes one trade by name during a handover. Some so ask for
@@ -70,6 +73,43 @@ func TestAClosingSendsNoControllerToAnotherGateway(t *testing.T) {
 		t.Logf("the slowest trade took %v without a handover, and %v with one", usual, closing)
 		if dials.Load() > 0 {
 			t.Errorf("controllers made %d new connections", dials.Load())
+		}
+	})
+}
+
+// spareLinks is a network that notes to whom a node has dialled the lane of spares.
+type spareLinks struct {
+	peer.Network
+	from    sign.PublicKey
+	dialled *sync.Map
+}
+
+func (n spareLinks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m.ID == remote.Status.ID && m.Lane == remote.Spare.Lane {
+		n.dialled.Store([2]sign.PublicKey{n.from, to.Key}, true)
+	}
+	return n.Network.Call(ctx, to, m, request)
+}
+
+func TestWinnersDialForSparesDuringTheNotice(t *testing.T) {
+	t.Parallel()
+	var dialled sync.Map
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		return spareLinks{links, p.Key, &dialled}
+	}
+	Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		r.earnANotice()
+		r.earnANotice() // in its last fifth every winner now takes a step
+		dialled.Clear()
+		r.callRound()
+		r.require("the closing", func() bool { return r.furthest().Status().Epoch == 2 })
+		for _, from := range c.Nodes() {
+			for _, to := range c.Nodes() {
+				if _, done := dialled.Load([2]sign.PublicKey{from.Key, to.Key}); !done && from != to {
+					t.Errorf("%s has not dialled %s", from.Name, to.Name)
+				}
+			}
 		}
 	})
 }
