@@ -49,3 +49,33 @@ The cause was not found. It occurs with and without the notice, and not in the t
 
 One pair of runs on an idle machine, at 1,000 trades a second, with the flags above. Every trade was saved. Ordering paused for 200 and 128 ms, and 148 trades met `stale_epoch`.
 The worst p99 was 1,367 ms, against 362 without handovers. So the pause meets its 300 ms, and the p99 still misses its margin of 500 ms. The rest was not traced.
+
+## Tracing the rest
+
+There are two peaks, one in Keying and one after the closing, and they have different causes.
+
+| Cause | How it was found | Change |
+|---|---|---|
+| In each phase, 64 nodes send a note to 64 dealers at once, mostly over new links | Profiles of 128 nodes in Drawing and Keying: handshakes took 25% of 31 s of CPU, and trying posted notes 4% | A note goes to ten dealers, and to all when it is repeated. Offers after the 43rd go to all at once, since the 7 s have begun |
+| [Proofs of the tip fail at the closing](bugs/226-a-closing-failed-proofs-of-the-tip.md), and members turn to other gateways | Counting dials in simulated time | The proof goes on with the next committee |
+| A trade by name learns of the closing from `Resolve`, and fetched the whole committee although it had the hint | Only 148 trades met `stale_epoch`, where every controller's first should have | `Tip` brings the completion too: 7.7 KB in place of 22.2, and no further trip |
+| [The beat falls to its shortest](bugs/227-a-closing-reset-the-beat.md) | Waits grew for seconds after the closing while blocks kept coming | The next epoch keeps it |
+| The first batches wait for up to 4,032 handshakes, since spares have a lane of their own | Reading what the notice dials | Winners dial that lane too, over four fifths of the notice |
+
+In simulated time, with 10 ms each way, the slowest `Resolve` took 100 to 120 ms without a handover. With one it took 170 to 240 ms in eight runs, and 130 to 165 in six after the second change.
+The slowest trade is one that is in a batch at the closing. It takes 445 to 500 ms against 310 to 330, so it loses that batch's beat and trips, and not just one round trip.
+
+**A wrong guess was the controllers' arithmetic.** At 64 seats a new committee takes 1.7 ms to verify, of which the certificate is 0.8. Its tables take 2.2 ms, which a hint moves into the notice, and the three small tables that are built at first use take 0.12 ms each.
+A usual trade costs a real client 2.1 ms, so keeping those three or skipping the founders' seal was not worth the code.
+
+**Two things wasted time.** On six crowded cores 128 nodes stood for 83 s at one height in Keying, at one trade a second, so that run gave a profile and nothing else. And 22 seats showed no peak at all, since the bursts grow with the square of the seats.
+
+## Background work
+
+A node already checks and rebuilds what it fetches on half of its cores, and rekeys are staggered. The other end had no such bound: [repairs shared the slots of live batches](bugs/228-repairs-took-the-slots-of-spares.md). They now have half of the cores there too.
+
+| Option | Verdict |
+|---|---|
+| One semaphore for fetching and serving | Not built. 21 liars who keep asking for columns would hold nearly every place in its queue, and so slow the node's own return |
+| Standbys and strangers in the same slots | Not built, for the same reason. They keep their 16, which no live batch needs |
+| A limit in bytes a second | Not built. Any figure is too low for a wiped node on a fast link or too high for a slow one, and the asker's window already shrinks when replies queue |
