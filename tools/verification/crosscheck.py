@@ -213,15 +213,22 @@ def judge(work, timetable, report):
         elif kind == "slow_disk":
             spans = [[s for s in m if a + 3 < s["t"] < b - 1] for m in struck]
             e["writes_a_second"] = [round((m[-1]["writes"] - m[0]["writes"]) / (m[-1]["t"] - m[0]["t"])) for m in spans]
-            e["took_effect"] = max(e["writes_a_second"]) <= 50
+            e["took_effect"] = max(e["writes_a_second"]) <= 12.5 * len(machines[0][0]["nodes"])
         elif kind == "clock":
             e["by_s"] = f["by_s"]
             walls = lambda m, n: [s["nodes"][n]["wall"] for s in m if "wall" in s["nodes"][n]]
             e["took_effect"] = all(any(abs(wall - walls(machines[i], n)[0] - f["by_s"]) < 1 for wall in walls(m, n)) for m, i in zip(struck, f["machines"]) for n in m[0]["nodes"])
+        elif kind == "archive_lost":  # that of the last machine, whose nodes must have come to depend on it
+            lost, at_the_end = (set(struck_by[kind, a][k]) for k in ("lost", "at_the_end"))
+            e["volumes_dropped_before"] = max(v.get("dropped_volumes", 0) for s in machines[-1] if s["t"] < a for v in s["nodes"].values())
+            e["took_effect"] = bool(lost and e["volumes_dropped_before"])
+            hold("P55 a lost archive refills", lost <= at_the_end, files_lost=len(lost), still_missing=sorted(lost - at_the_end))
         elif kind == "gateway_clock":
             e["took_effect"] = max(abs(ahead - f["by_s"]) for ahead in struck_by[kind, a]["ahead_s"]) < 2
         if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish
             e["bytes_lost_by_nodes"] = sum(struck_by[kind, a]["bytes_lost"])
+        if not all(struck_by[kind, a].get("vanished", [])):
+            e["took_effect"] = False
         effects.append(e)
         hold("faults took effect", e.get("took_effect", True) and e["amid_a_handover"] >= f.get("amid", False), last=e)
         if limit:

@@ -5,47 +5,21 @@ It needs root, Go, nftables, loop devices, and at full size 32 cores and 100 GB 
 All of it happens in namespaces and cgroups of its own, and nothing stays but the folder of results.
 """
 import argparse, contextlib, glob, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from email.utils import parsedate_to_datetime
 
 sys.dont_write_bytecode = True
+import steps
 from machine import Machine, build, connect, cut, sh, write
-
-HERE, PARTS = os.path.dirname(os.path.abspath(__file__)), 3
-load = lambda path: json.load(open(path))
-
-
-def each(do, items):
-    items = list(items)
-    with ThreadPoolExecutor(max(1, len(items))) as pool:
-        return list(pool.map(do, items))
+from steps import HERE, each, load
 
 
 class Run:
     def __init__(self, options, root):
         self.name, self.root, self.work, self.dealers = options.run, root, f"{root}/work", options.dealers
         self.sealed, self.lab = f"{root}/bin/sealed", f"{root}/bin/sealed-lab"
-        self.workload, self.timetable = (load(f"{HERE}/runs/{self.name}.{part}.json") for part in ("workload", "timetable"))
-        self.workload["seed"] = options.seed or self.workload["seed"]
-        self.workload["phases"][0]["rate"] = options.rate or self.workload["phases"][0]["rate"]
+        self.workload, self.timetable = steps.write_run(self.work, self.name, self.dealers, self.dealers // 2, options.seed, options.rate)
         self.slow = options.slow
-        self.shrink()
-        os.makedirs(self.work)
-        write(f"{self.work}/workload.json", json.dumps(self.workload))
-        write(f"{self.work}/timetable.json", json.dumps(self.timetable))
         self.machines, self.struck, self.start = [], [], time.time()
-
-    def shrink(self):
-        """Fits the counts, which are for 64 dealers, to a smaller committee."""
-        for f in self.workload["faults"]:
-            if "count" in f and f["who"] != "gateways":
-                f["count"] = max(1, f["count"] * self.dealers // 64)
-        third = (self.dealers - 1) // 3
-        self.workload["bad_clients"]["victims"] = [1, third, third + 1, self.dealers]
-        self.timetable["dead"] = self.timetable["dead"] * self.dealers // 64
-        for f in self.timetable["faults"]:
-            if "machines" in f:
-                f["machines"] = sorted({i * self.dealers // 64 for i in f["machines"]})
 
     def now(self):
         return time.time() - self.start
@@ -68,28 +42,11 @@ class Run:
         each(Machine.mount, self.grid)
         each(self.boot, self.grid)
         sh(f"{self.lab} wait --dir {self.cluster} --timeout 120s")
-        self.admit()
-
-    def admit(self):
-        """Admits the members of members.py. That is a decree, so the ledger must be running."""
-        ledger = "--genesis genesis.json --roster roster.json"
-        sh(f"""set -e; mkdir ours
-            for m in b0 b1 b2 b3 b4 b5 b6 b7 regulator; do
-                {self.sealed} member init --profile ours/$m; cp members/m0/profile.toml ours/$m/; {self.sealed} member card --profile ours/$m --name $m > $m.card
-            done
-            {self.sealed} authority propose admit-member {ledger} --out p.json *.card
-            for k in 0 1; do {self.sealed} authority sign {ledger} --key authority/key$k p.json; done
-            {self.sealed} authority apply {ledger} p.json; rm *.card p.json""", cwd=self.cluster)
+        steps.admit(self.sealed, self.cluster)
         each(lambda m: sh(f"cp -a {self.cluster}/ours {m.folder}/c/; cp {self.cluster}/roster.json {m.folder}/c/roster.new; mv {m.folder}/c/roster.new {m.folder}/c/roster.json"), self.machines)
 
     def boot(self, m):
-        """Starting clears a process's orders, so a liar's are put back."""
-        liars = {path: o for path in glob.glob(f"{m.folder}/c/processes/*/orders.json") if (o := load(path)).get("liar")}
-        phase = self.workload["phases"][0]
-        assert not m.spawn(f"{self.lab} start --dir {m.folder}/c --host {m.host} --data {m.disk}/d --tap-every {max(1, phase['seconds'] * phase['rate'] // 1000)}").wait()
-        for path, o in liars.items():
-            write(path + ".tmp", json.dumps(dict(o, serial=o["serial"] + 10)))
-            os.rename(path + ".tmp", path)
+        steps.boot(m.spawn, self.lab, f"{m.folder}/c", m.host, f"{m.disk}/d", self.workload)
 
     def watch(self, m):
         if m in self.nodes:
@@ -97,15 +54,10 @@ class Run:
 
     def play(self):
         self.start = round(time.time() + 10)
-        common = f"--workload {self.work}/workload.json --start {self.start}"
-        loads = [self.clients.spawn(f"{self.lab} load --dir {self.clients.folder}/c {common} --parts {PARTS} --part {k} --{'no-' * (k < PARTS)}settle > {self.work}/{k}.record") for k in range(PARTS + 1)]
-        loads.append(self.clients.spawn(f"python3 {HERE}/members.py {self.sealed} {self.clients.folder}/c {self.work} {self.start} {self.work}/timetable.json {self.clients.host}"))
+        loads = [self.clients.spawn(c) for c in steps.load_commands(f"{self.root}/bin", f"{self.clients.folder}/c", self.work, self.start, self.clients.host)]
         each(self.watch, self.nodes)
-        # The lab's own faults must be over before the first loss of power, which would end their director.
-        short = dict(self.workload, phases=[dict(self.workload["phases"][0], seconds=self.timetable["lab_faults_s"])])
-        write(f"{self.work}/short.json", json.dumps(short))
         directors = [m.spawn(f"{self.lab} fault --dir {m.folder}/c --workload {self.work}/short.json --start {self.start} --host {m.host} > {self.work}/{m.host}.record"
-                             + f" && sync -f {m.disk}" * any(f["kind"] == "old_disk" for f in short["faults"])) for m in self.grid if short["faults"]]
+                             + f" && sync -f {m.disk}" * any(f["kind"] == "old_disk" for f in self.workload["faults"])) for m in self.grid if self.workload["faults"]]
         each(self.strike, self.timetable["faults"])
         write(f"{self.work}/struck.json", json.dumps(self.struck))
         assert not any([p.wait() for p in loads + directors]), "a load or a director failed"
@@ -152,12 +104,7 @@ class Run:
     def freeze(self, f):
         """Stops all nodes 0.1 s after the first sees a re-sharing begin, so that the blackout finds them there."""
         self.wait(f["frozen_from_s"])
-        logs = [open(path) for m in self.nodes for path in glob.glob(f"{m.folder}/c/processes/n*/log")]
-        for log in logs:
-            log.seek(0, os.SEEK_END)
-        while self.now() < f["at_s"] and not any('"dealing: ' in log.read() for log in logs):
-            time.sleep(0.01)
-        time.sleep(0.1)
+        steps.await_resharing([path for m in self.nodes for path in glob.glob(f"{m.folder}/c/processes/n*/log")], f["at_s"] - self.now())
         for m in self.nodes:
             m.signal(signal.SIGSTOP)
         write(f"{self.work}/frozen", self.now())
@@ -176,9 +123,6 @@ class Run:
         monitor = next(p["monitor"] for p in load(f"{self.cluster}/cluster.json")["processes"] if p["host"] == m.host)
         return round(parsedate_to_datetime(urllib.request.urlopen(f"http://{monitor}/healthz").headers["Date"]).timestamp() - time.time(), 1)
 
-    def status(self):
-        return json.loads(subprocess.run([self.sealed, "status", f"--genesis={self.cluster}/genesis.json", "--json"], capture_output=True).stdout)
-
     def collect(self, m):
         """Copies a machine's data, logs and key files for the lab. The layout's keys must go: no node has used or erased them."""
         for p in load(f"{self.cluster}/cluster.json")["processes"]:
@@ -191,30 +135,23 @@ class Run:
         sh(f"cp -a {m.folder}/c/data/* {self.cluster}/data || true")
 
     def check(self):
-        last, since, began = None, self.now(), self.now()
-        while self.now() - since < 17 and self.now() - began < 150:  # until the committee has stood still for longer than the grace
-            if (tip := [self.status()[k] for k in ("epoch", "height")]) != last:
-                last, since = tip, self.now()
-            time.sleep(1)
-        self.say("quiet at epoch and height", last)
+        self.say("quiet at epoch and height", steps.await_rest(self.sealed, self.cluster))
         os.makedirs(f"{self.cluster}/data", exist_ok=True)
         each(self.collect, self.grid)
-        write(f"{self.work}/outside", "".join(t["id"] + "\n" for t in load(f"{self.work}/members.json")["trades"] if "id" in t))
         ask = self.clients.spawn(f"python3 {HERE}/crosscheck.py ask {self.sealed} {self.clients.folder}/c {self.work}")
         each(lambda m: m.spawn(f"python3 {HERE}/watch.py end {m.folder}/c {m.host} {self.sealed} {self.work}/{m.host}.seen > {self.work}/{m.host}.end").wait(), self.grid)
         ask.wait()
         self.say("the cross-check has its evidence")
-        self.clients.spawn(f"GOMAXPROCS=$(nproc) {self.lab} check --dir {self.cluster} --workload {self.work}/workload.json --outside {self.work}/outside --unmetered --json {self.work}/*.record > {self.work}/lab.json").wait()
+        self.clients.spawn(steps.check_command(self.lab, self.cluster, self.work)).wait()
         self.say("the lab has checked")
         if self.timetable["few"]:
             self.leave_few()
-        with open(f"{self.work}/crosscheck.json", "w") as verdict:
-            return subprocess.run(["python3", f"{HERE}/crosscheck.py", "judge", self.work, f"{self.work}/timetable.json", f"{self.work}/lab.json"], stdout=verdict).returncode
+        return steps.judge(self.work)
 
     def leave_few(self):
         """Leaves a bare threshold of honest dealers alive, then one fewer, and then none."""
         liars = {p["name"] for path in glob.glob(f"{self.work}/*.end") for p in load(path)["processes"] if p["liar"]}
-        ready = [p["name"] for p in self.status()["processes"] if p["state"] == "dealer, ready" and p["name"] not in liars and not p["name"].startswith("new")]
+        ready = [p["name"] for p in steps.status(self.sealed, self.cluster)["processes"] if p["state"] == "dealer, ready" and p["name"] not in liars and not p["name"].startswith("new")]
         random.Random(self.workload["seed"]).shuffle(ready)
         self.clients.kill()  # the nodes that replaced others
         threshold = (self.dealers - 1) // 3 + 1
@@ -263,13 +200,9 @@ def main():
     try:
         run.lay_out()
         run.play()
-        failed = run.check()
+        return run.check()
     finally:
         run.close(options.results)
-    lab = load(f"{options.results}/lab.json")
-    run.say(f"{lab['saved']} of {lab['due']} saved; slowest erasures:", *(e["slowest_ms"] for e in lab.get("erasures") or []))
-    print(*load(f"{options.results}/crosscheck.json")["failed"], "FAILED" if failed else "PASSED", sep="\n")
-    return failed
 
 
 sys.exit(main())

@@ -53,7 +53,7 @@ def look(p):
         reply = urllib.request.urlopen(f"http://{p['monitor']}/metrics", timeout=2)
         seen["wall"] = round(parsedate_to_datetime(reply.headers["Date"]).timestamp() - time.monotonic(), 1)  # the node's clock, against one that nobody sets
         text = reply.read().decode()
-        seen.update({k: int(float(v)) for k, v in re.findall(r"^sealed_node_(height|epoch|round|dealer|vault_share) (\S+)", text, re.M)})
+        seen.update({k: int(float(v)) for k, v in re.findall(r"^sealed_(?:node|archive)_(height|epoch|round|dealer|vault_share|dropped_volumes) (\S+)", text, re.M)})
         seen["idle"] = 'phase="idle"} 1' in text
     except Exception:
         pass
