@@ -134,7 +134,7 @@ def judge(work, timetable, report):
     tally = lambda reads: collections.Counter(r["got"] for r in reads)
     got = tally(r for r in members["reads"] if r["party"])
     hold("P6 P7 reads right after a receipt", got["right"] and set(got) <= silence | {"right"}, got=got)
-    if "issue-grant" in decrees:
+    if all("ended" in decrees.get(act, {}) for act in ("issue-grant", "revoke-grant")):  # if one was due and is missing, P24 fails
         issue, revoke, (first, last) = decrees["issue-grant"], decrees["revoke-grant"], members["grant"]
         inside = [r for r in members["reads"] if not r["party"] and first <= r["position"] <= last]
         for when, answer, reads in [
@@ -145,7 +145,7 @@ def judge(work, timetable, report):
         ]:
             unproved = {"unconfirmed"} if answer == "not_authorized" else set()  # a refusal takes a quorum
             hold("P8 a grant", tally(reads)[answer] and set(tally(reads)) <= silence | unproved | {answer}, **{when: tally(reads)})
-    hold("P24 decrees", all("ended" in d and d["refused_with_one_signature"] for d in members["decrees"]), decrees=[(d["act"], d["began"], d.get("ended")) for d in members["decrees"]])
+    hold("P24 decrees", len(members["decrees"]) >= len(timetable["decrees"]) and all("ended" in d and d["refused_with_one_signature"] for d in members["decrees"]), decrees=[(d["act"], d["began"], d.get("ended")) for d in members["decrees"]])
     if "replace-node" in decrees:
         states = {p["name"]: p["state"] for p in asked["status"]["processes"]}
         new = {n["name"]: states.get(n["name"], "") for n in members["replaced"].values()}

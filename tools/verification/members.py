@@ -14,7 +14,7 @@ now = lambda: round(time.time() - int(start), 2)
 wait = lambda t: time.sleep(max(0, t - now()))
 END, DRAIN, MARK = timetable["seconds"], 30, "price-and-amount-in-the-clear"
 LEDGER = ["--genesis", f"{cluster}/genesis.json", "--roster", f"{cluster}/roster.json"]
-record = dict(trades=[], reads=[], decrees=[], grant=None, replaced={})
+record = dict(trades=[], reads=[], decrees=[], grant=None, replaced={}, errors=[])
 
 
 def run(*args, stdin=None):
@@ -69,7 +69,10 @@ def regulator(keen):
 def decree(at, act, *args):
     wait(at - 5)
     proposal = f"{work}/proposal{len(record['decrees'])}.json"
-    must("authority", "propose", act, *LEDGER, "--out", proposal, *args)
+    while (r := run("authority", "propose", act, *LEDGER, "--out", proposal, *args)).returncode:  # that fails the run, but the rest of it is still played
+        record["errors"].append(f"proposing {act} at {now()}: {r.stderr[:300]}")
+        assert now() < END
+        time.sleep(1)
     for key in range(2):
         if key == 1:  # one holder is too few
             short = run("authority", "apply", *LEDGER, "--timeout=1s", proposal).returncode
@@ -111,5 +114,5 @@ def authority(_):
 
 with ThreadPoolExecutor(7) as pool:
     jobs = [pool.submit(trader, m) for m in range(4)] + [pool.submit(regulator, i) for i in range(2)] + [pool.submit(authority, 0)]
-record["errors"] = [repr(j.exception())[:400] for j in jobs if j.exception()]
+record["errors"] += [repr(j.exception())[:400] for j in jobs if j.exception()]
 json.dump(record, open(f"{work}/members.json", "w"))
