@@ -22,6 +22,7 @@ from steps import HERE, T, each, load
 
 LEAD = 15  # seconds
 FROZEN = 3  # seconds from stopping a machine's processes to cutting its power, in which it puts the evidence aside
+REFILL = 180  # seconds in which a lost archive must be whole again, as a wiped dealer must in the promise check
 LAYOUT_PORT, EVIDENCE_PORT, BUCKET_PORT = 8095, 8096, 8097
 BUCKET_KEY = "only-for-this-run"
 # The lab syncs none of these, which are its evidence and no part of a node.
@@ -135,6 +136,13 @@ class Share:
     def in_bucket(self) -> list[str]:
         return glob.glob("*/*/*/0", root_dir=f"{self.disk}/store/buckets/sealed")
 
+    def await_refill(self) -> dict[str, Any]:
+        """Returns the lost files that the bucket lacks once it has them all again, or the time for that is up."""
+        struck = load(glob.glob(f"{self.work}/*.struck")[0])
+        while (missing := set(struck["in_bucket"]) - set(self.in_bucket())) and self.now() < struck["until"] + REFILL:
+            time.sleep(1)
+        return dict(files_lost=len(struck["in_bucket"]), still_missing=sorted(missing), within_s=round(self.now() - struck["until"]))
+
     def begin(self) -> None:
         if self.host == self.chief:
             write(f"{self.home}/c/start", round(time.time() + LEAD))
@@ -196,6 +204,8 @@ class Share:
         self.start()
         write(f"{self.work}/{self.host}.{struck['at_s']}.struck", json.dumps(dict(struck, until=round(self.now(), 1))))
         self.watch()
+        if self.host == self.bucket:
+            write(f"{self.work}/{self.host}.bucket", json.dumps(self.await_refill()))
 
     def finish(self) -> int:
         assert not any(patiently(lambda: load(f"{self.home}/played"))), "a load or a director failed"
@@ -208,7 +218,7 @@ class Share:
                 keys = [path for name in self.local() for path in glob.glob(f"c/processes/{name}/*key*", root_dir=self.disk)]
                 files = f"c/processes -C {self.disk} d {' '.join(keys)}"
             else:
-                write(f"{self.work}/{self.host}.bucket", json.dumps(self.in_bucket()))
+                patiently(lambda: load(f"{self.work}/{self.host}.bucket"))
             sent = subprocess.run(f"tar -cS --transform 's,^d,c/data,' work/{self.host}.* {files}", shell=True, cwd=self.home, stdout=chief.fileno())
         return int(sent.returncode > 1)  # 1 means that a file grew meanwhile, as the logs do
 
@@ -232,7 +242,7 @@ class Share:
             machines = [load(f"{self.work}/{host}.{f['at_s']}.struck") for host in victims(f, self.hosts)]
             seen.update({k: [m[k] for m in machines] for k in ("bytes_lost", "vanished", "frozen_s", "until")})
         if f["kind"] == "archive_lost":
-            seen.update(lost=machines[0]["in_bucket"], at_the_end=load(f"{self.work}/{self.bucket}.bucket"))
+            seen["refill"] = load(f"{self.work}/{self.bucket}.bucket")
         return seen
 
 

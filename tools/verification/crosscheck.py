@@ -192,7 +192,7 @@ def judge(work, timetable, report):
     for f in timetable["faults"]:
         kind, a, b = f["kind"], f["at_s"], f["at_s"] + f["for_s"]
         struck = [[s for s in machines[i] if a - 14 < s["t"] < b + (30 if kind == "blackout" else 12)] for i in f.get("machines", range(len(machines)))]
-        gaps = [max(((y["t"] - x["t"], x, y) for x, y in zip(m, m[1:]) if x["t"] < b and y["t"] > a), key=lambda g: g[0]) for m in struck]
+        gaps = [max(((y["t"] - x["t"], x, y) for x, y in zip(m, m[1:]) if x["t"] < b and y["t"] > a), key=lambda g: g[0], default=(0, m[0], m[0])) for m in struck]
         e, limit = dict(kind=kind, at_s=a, amid_a_handover=any(begun < b and a < (end or b) for begun, end in handovers)), None
         if kind in ("power_loss", "blackout", "pause"):
             new = [all(v["pid"] != x["nodes"][n]["pid"] for n, v in m[-1]["nodes"].items()) for (_, x, _), m in zip(gaps, struck)]
@@ -219,10 +219,10 @@ def judge(work, timetable, report):
             walls = lambda m, n: [s["nodes"][n]["wall"] for s in m if "wall" in s["nodes"][n]]
             e["took_effect"] = all(any(abs(wall - walls(machines[i], n)[0] - f["by_s"]) < 1 for wall in walls(m, n)) for m, i in zip(struck, f["machines"]) for n in m[0]["nodes"])
         elif kind == "archive_lost":  # that of the last machine, whose nodes must have come to depend on it
-            lost, at_the_end = (set(struck_by[kind, a][k]) for k in ("lost", "at_the_end"))
+            refill = struck_by[kind, a]["refill"]
             e["volumes_dropped_before"] = max(v.get("dropped_volumes", 0) for s in machines[-1] if s["t"] < a for v in s["nodes"].values())
-            e["took_effect"] = bool(lost and e["volumes_dropped_before"])
-            hold("P55 a lost archive refills", lost <= at_the_end, files_lost=len(lost), still_missing=sorted(lost - at_the_end))
+            e["took_effect"] = bool(refill["files_lost"] and e["volumes_dropped_before"])
+            hold("P55 a lost archive refills", not refill["still_missing"], **refill)
         elif kind == "gateway_clock":
             e["took_effect"] = max(abs(ahead - f["by_s"]) for ahead in struck_by[kind, a]["ahead_s"]) < 2
         if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish
