@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/disk"
 )
@@ -96,6 +97,8 @@ type Self struct {
 	Dir     string  // a node's data; empty for a gateway
 	KeyFile string  // likewise
 	FS      disk.FS // of those two; nil for the real one
+
+	Archive archiver.Options // without it no twin starts once the node has dropped a volume
 }
 
 // A Mask lets a process change liars as it runs. With none on, it costs an atomic

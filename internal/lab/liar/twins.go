@@ -67,7 +67,7 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	// It has no key file, and needs none to serve the seat. If it fails, the count of double proposals says so.
 	_ = node.Run(ctx, node.Config{
 		Genesis: t.self.Genesis, ID: t.self.ID, KeyFile: keyFile, KeyFS: fsys,
-		Dir: dir, FS: fsys, Network: second, Log: slog.New(slog.DiscardHandler),
+		Dir: dir, FS: fsys, Archive: t.self.Archive, Network: second, Log: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -22,8 +22,10 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
 )
 
@@ -94,7 +96,12 @@ func RunNode(ctx context.Context, path string, log io.Writer) error {
 			return err
 		}
 	}
-	return run(ctx, path, &c.Process, liar.Self{ID: c.ID, Dir: c.Dir, KeyFile: c.Key}, o, daemon.RunNode)
+	archives, err := places.Open(c.Archives...)
+	if err != nil {
+		return err
+	}
+	self := liar.Self{ID: c.ID, Dir: c.Dir, KeyFile: c.Key, Archive: archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades}}
+	return run(ctx, path, &c.Process, self, o, daemon.RunNode)
 }
 
 // RunGateway is daemon.RunGateway for a puppet.
