@@ -8,6 +8,7 @@
   schedule  prints what must be done to the machines from outside, in seconds after `begin`; a slow disk has 10 operations a second for each node
 
 --hosts names eight machines for the nodes, two for the gateways, one for a bucket, and one for the clients and the checks.
+The last needs 35 GB for the evidence, in c/data under --home.
 Each machine of nodes is one operator. Seven archive to a folder on their own disk, and the last to the bucket.
 The layout, with every key, and the evidence cross the network in the clear, so use a private one. rehearse.py tries all this on one machine.
 """
@@ -136,12 +137,15 @@ class Share:
     def in_bucket(self) -> list[str]:
         return glob.glob("*/*/*/0", root_dir=f"{self.disk}/store/buckets/sealed")
 
-    def await_refill(self) -> dict[str, Any]:
-        """Returns the lost files that the bucket lacks once it has them all again, or the time for that is up."""
-        struck = load(glob.glob(f"{self.work}/*.struck")[0])
-        while (missing := set(struck["in_bucket"]) - set(self.in_bucket())) and self.now() < struck["until"] + REFILL:
+    def missing(self) -> list[str]:
+        """Returns the files that the bucket lost, and still lacks."""
+        return sorted(set(load(glob.glob(f"{self.work}/*.struck")[0])["in_bucket"]) - set(self.in_bucket()))
+
+    def await_refill(self, lost: int) -> dict[str, Any]:
+        began = self.now()
+        while (missing := self.missing()) and self.now() < began + REFILL:
             time.sleep(1)
-        return dict(files_lost=len(struck["in_bucket"]), still_missing=sorted(missing), within_s=round(self.now() - struck["until"]))
+        return dict(files_lost=lost, still_missing=missing, within_s=round(self.now() - began))
 
     def begin(self) -> None:
         if self.host == self.chief:
@@ -205,7 +209,7 @@ class Share:
         write(f"{self.work}/{self.host}.{struck['at_s']}.struck", json.dumps(dict(struck, until=round(self.now(), 1))))
         self.watch()
         if self.host == self.bucket:
-            write(f"{self.work}/{self.host}.bucket", json.dumps(self.await_refill()))
+            write(f"{self.work}/{self.host}.bucket", json.dumps(self.await_refill(len(struck["in_bucket"]))))
 
     def finish(self) -> int:
         assert not any(patiently(lambda: load(f"{self.home}/played"))), "a load or a director failed"
@@ -218,6 +222,7 @@ class Share:
                 keys = [path for name in self.local() for path in glob.glob(f"c/processes/{name}/*key*", root_dir=self.disk)]
                 files = f"c/processes -C {self.disk} d {' '.join(keys)}"
             else:
+                write(f"{self.work}/{self.host}.at-rest", json.dumps(self.missing()))
                 patiently(lambda: load(f"{self.work}/{self.host}.bucket"))
             sent = subprocess.run(f"tar -cS --transform 's,^d,c/data,' work/{self.host}.* {files}", shell=True, cwd=self.home, stdout=chief.fileno())
         return int(sent.returncode > 1)  # 1 means that a file grew meanwhile, as the logs do
@@ -242,7 +247,7 @@ class Share:
             machines = [load(f"{self.work}/{host}.{f['at_s']}.struck") for host in victims(f, self.hosts)]
             seen.update({k: [m[k] for m in machines] for k in ("bytes_lost", "vanished", "frozen_s", "until")})
         if f["kind"] == "archive_lost":
-            seen["refill"] = load(f"{self.work}/{self.bucket}.bucket")
+            seen.update(refill=load(f"{self.work}/{self.bucket}.bucket"), missing_at_rest=load(f"{self.work}/{self.bucket}.at-rest"))
         return seen
 
 

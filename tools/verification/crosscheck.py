@@ -223,6 +223,7 @@ def judge(work, timetable, report):
             e["volumes_dropped_before"] = max(v.get("dropped_volumes", 0) for s in machines[-1] if s["t"] < a for v in s["nodes"].values())
             e["took_effect"] = bool(refill["files_lost"] and e["volumes_dropped_before"])
             hold("P55 a lost archive refills", not refill["still_missing"], **refill)
+            hold("the archive is whole when the ledger comes to rest", not struck_by[kind, a]["missing_at_rest"], missing=struck_by[kind, a]["missing_at_rest"])
         elif kind == "gateway_clock":
             e["took_effect"] = max(abs(ahead - f["by_s"]) for ahead in struck_by[kind, a]["ahead_s"]) < 2
         if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 sys.dont_write_bytecode = True
 from apart import schedule
 from machine import Machine, connect, cut
-from steps import HERE, each, load
+from steps import HERE, each, write_run
 
 run, programs, folder = sys.argv[1], *map(os.path.abspath, sys.argv[2:])
 machines = {m.host: m for m in (Machine(i, f"{folder}/m{i}", cores=4 if i < 11 else 16, threads=2) for i in range(12))}
@@ -27,7 +27,7 @@ try:
     step("prepare", list(machines))
     began, partition, pool = time.time(), contextlib.ExitStack(), ThreadPoolExecutor()
     step("begin", list(machines))
-    for act in schedule(load(f"{folder}/m0/home/work/timetable.json"), list(machines)):
+    for act in schedule(write_run(folder, run, 16, 8, None, None)[1], list(machines)):
         time.sleep(max(0, began + act["at_s"] - time.time()))
         one, other = ([machines[host] for host in act.get(side, [])] for side in ("hosts", "others"))
         match act["act"]:
