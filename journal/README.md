@@ -56,6 +56,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [spares-from-dealers](spares-from-dealers.md) | Why slow or silent dealers no longer cost a gateway more bytes. |
 | [batch-path](batch-path.md) | Writing a batch once, a reserve that cheaters cannot cheaply switch off, and why unsealing still waits for the first trip. |
 | [siege](siege.md) | How cheaters stalled ordering on the grid, proposals that only name their certificates, and the cost of old reads and of spares. |
+| [slow-rounds](slow-rounds.md) | Why a late block made the next one later, a cheaper round, and shorter turns for faulty proposers. |
 | [slowest-dealer](slowest-dealer.md) | What spares must cost, why the most crowded machine set the pace under attack, and second batches for cheaters. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, 100,000 a second, and the misses of a grid with real clients. |
 | [earlier-figures](earlier-figures.md) | Every figure and plot up to cf89601, on one machine and on many. |

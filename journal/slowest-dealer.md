@@ -88,6 +88,6 @@ Both workloads now save everything, and neither meets its 2 s on the grid's layo
   It was not run with one dealer a machine.
 - **The first seconds after 21 deaths** have a p99 of 3 s even then, while links for spares open and the waits grow.
 - **In `siege` on crowded machines, ordering binds.** Seven proposers that are a second slow each use up a whole wait. Blocks then grow, rounds take longer, and the wait follows them to 0.8 s, at 1.3 blocks a second.
-  A shorter wait for the proposal alone would halve that. So would less work for each trade in a round, which dealers could do when a batch is delivered. Neither was tried.
+  A shorter wait for the proposal alone would halve that. So would less work for each trade in a round, which dealers could do when a batch is delivered. [Both came later](slow-rounds.md).
 - **A full block after a handover** took 23 rounds at the least wait in one run, since a new epoch forgets the waits.
 - **Dealers whose sends take a second** fetched no block for 25 s, once they had missed one ([bug 115](bugs/115-long-round-trips.md)). That has since been [cured in simulation](round-trips-over-a-second.md).
