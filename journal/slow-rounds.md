@@ -71,3 +71,10 @@ But bursts on an idle ledger would then give each of 21 liars a second, against 
 - **The onset sets the p99.** When liars stop voting, every step suddenly needs the slowest machine. Some 20 honest turns then fail before the waits may grow, since fewer could be a row of liars. I had guessed that cutting the lockers' turns would lower the p99, and it lowered only the median.
 - **Liars that seal empty blocks at once keep the waits too short** on starved machines. `quick` costs about 36 honest turns and a p99 of 8 to 9 s, before and after.
 - **Beside 21 dead, the waits do not change,** and only the cheaper round helps.
+
+## Checks
+
+The simulator passed with `-full` and 1,500 seeds of chaos, and with 3,000 new seeds. The search passed 163 new trials.
+
+**One of 109 new storms failed** its check "whole nodes", on seed 113342000058. That seed also failed in 4 of 72 runs at the commit before these changes.
+In the one that was traced, a node that had been replaced still reported one damaged record after ten minutes. The check excuses such a node's missing columns, and not its damaged ones. Neither the node nor the check was changed.
