@@ -114,6 +114,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [rosters-in-pieces](rosters-in-pieces.md) | A roster as a log that only grows, one scheduler for pieces, and delivering a roster before its decree. |
 | [streams-in-parts](streams-in-parts.md) | Blocks in parts, calls with no fixed timeout, and what could not become pieces. |
 | [fetcher-traces](fetcher-traces.md) | The causes of the fetcher's misses on narrow and long links, read from each request of a failing seed. |
+| [reads-as-pieces](reads-as-pieces.md) | Three attempts to replace a stream's window, why each lost, and the counts of lines. |
 | [round-trips-over-a-second](round-trips-over-a-second.md) | Why a dealer whose sends took a second never caught up. |
 | [pieces-of-a-flat-digest](pieces-of-a-flat-digest.md) | A committee in pieces that verify from the end, with no new digest. |
 | [deals](deals.md) | Whose keys count as a party's, how a deal is ended, one bad signature among many, and what a disclosure must carry. |

@@ -12,7 +12,7 @@ Pages of blocks and dealers' answers had the same fault as parts of manifests, a
 
 **Fix.** A stream that has been served nothing for 15 s may use the budget's trickle, which is one attempt in 4 s, although gateways have asked it to wait. Beside eleven liars it finds the honest gateway in 39 to 51 s. Its error now names each gateway's word.
 
-**Cost.** A member cannot tell these liars from a ledger that is overloaded. There a stream now tries up to twelve gateways in its minute, where it tried about six, and each only as often as that asks. No scene of overload was run with many streams.
+**Cost.** A member cannot tell these liars from a ledger that is overloaded. There a stream now tries up to twelve gateways in its minute, where its tokens allowed about six, and each only as often as that asks. No scene of overload was run with many streams.
 Saves, single reads and rosters keep the old rule, since all 40,000 members make those at once. So each such liar beyond the third still costs them 24 s.
 
 **Tests.** `TestManyGatewaysThatPleadOverloadDoNotEndAStream` failed in all four cases without the fix. `TestAStreamAsksGatewaysThatAreAllFullOnlyWhenTheySay` bounds the cost.
