@@ -6,3 +6,59 @@ Do the promises hold when the nodes have their own kernels, disks and network, a
 and 128 nodes compete for 32 cores, so a late answer cannot be told from a starved one. Ordering, escrow, the watermarks and archives have all been replaced since the last check on separate machines, and archives have never met a true loss of power.
 
 The smallest cluster that answers it has twelve VMs. Eight hold the nodes, with 8 of the 64 seats each: a larger share, beside 11 liars, would pass the 21 that may be faulty. Two hold the gateways, so that one can be lost. One holds a bucket, and one the clients and their record.
+
+## Method
+
+A model that wrote none of the system made and ran this check. [apart.py](../tools/verification/apart.py) is each machine's share of it, and prints the faults that must be struck from outside. The judges and their limits are those of [the earlier checks](earlier-checks.md#method):
+the lab with its taps, and a cross-check that shares no code with it.
+
+The VMs had AMD EPYC processors: 8 cores for each of vm-0 to vm-7 (128 nodes, 64 dealers) and for vm-11 (the clients), 4 for vm-8 and vm-9 (8 gateways), and 2 for vm-10 (Versity Gateway). The load was 1,000 trades a second of `siege`'s mix, with its reads, resends, cheaters and settlement.
+18 nodes and four gateways lied from the third second to the end. Keys and watermarks were on the disk that loses power. Each VM of nodes was one operator. Seven archived to a folder on that same disk, and vm-7 to the bucket. A volume had 5,000 trades, and was dropped after 3 s in place of five minutes.
+
+| Fault: its second, and how long | [`apart-during`](../tools/verification/runs/apart-during.timetable.json): each in a handover | [`apart-between`](../tools/verification/runs/apart-between.timetable.json) |
+|---|---|---|
+| Rounds are called | 16, 50, 80, 114, 148, 174 | 16, 32 |
+| Wiped data folders | 17: two outgoing dealers | 58: two dealers |
+| Old data folders | 16: two incoming dealers | 59: one dealer |
+| vm-0 loses power | 52 for 7 | 74 for 7 |
+| A VM is paused | 48 for 14, and 112 for 17 | 108 for 8 |
+| vm-3's disk does 160 operations a second, for 16 nodes | 76 for 20 | 142 for 12 |
+| One-way partition, 32 seats to 32 | 82 for 8 | 120 for 8 |
+| Even partition | 117 for 9 | 90 for 9, with the gateways split too |
+| The bucket loses power, and returns empty | 144 for 12 | 136 for 12 |
+| Four gateways lose power | 149 for 12 | 157 for 10 |
+| All nodes and gateways lose power | 186 for 8, frozen since the re-sharing began | 176 for 8 |
+
+A VM's processes are stopped 3 s before its power goes, so that the taps' unsynced records can be put aside. It then makes an unsynced write, which must vanish.
+The bucket keeps its power in the blackout: that store syncs nothing, and only the full five minutes make up for that.
+
+## Every run
+
+Each was played once.
+
+### On one machine, with 16 dealers
+
+These shared six cores, at load averages of 130 to 570.
+
+| Run | Commit | Result |
+|---|---|---|
+| `one_machine.py during`, at 200 trades a second | eb1716c | **Failed.** An erasure was late (below). 31,669 of 37,028 trades got receipts, a handover took over 100 s, saving resumed 14.5 s after a partition, and nodes took over 30 s to start after the blackout. Nothing was lost or forked. |
+| [rehearse.py](../tools/verification/rehearse.py) `apart-during`, beside that run | eb1716c | **Failed,** with all 42,999 saved and no violation. `sealed authority propose` said `unconfirmed` just after a closing block, which only two of the new dealers had yet confirmed. The script then called no more rounds. |
+| `one_machine.py between` | bad3946 | Passed, with all 34,184 saved. |
+
+**P12 was missed in the first.** A dealer on the slow disk kept its keys for 7.3 s beside the closing block, against a limit of 5. That block was in its log for 7 s before the node announced the new committee, and the keys then went at once.
+So the erasure most likely waited for the block's sync, which is [bug 106](bugs/106-erasure-waits-for-the-closing-block.md).
+
+The judge crashed on the evidence of both failed runs. It now fails them instead. A proposal that fails still fails its run, but is tried again so that the rest is played.
+
+### On VMs, at bad3946
+
+**Neither run broke a promise, and both failed** on criteria of the check's own. [The reports](reports/verification/vms/bad3946) are kept. They took 42 core-hours.
+
+- **`apart-during`: the bucket lacked 6 of its 248 lost files when the ledger came to rest.** That was 102 s after its return, and they came within 7 s more. P55 names no deadline, and that moment was an accident of the script. We wanted to put 180 s in its place.
+  A second reader would not call that as strict, since it was chosen after a miss, so the judge now asks both. The bucket's server was busy throughout, as nodes that wait 3 s ask it a hundred times as often.
+- **`apart-during`: one of the twins never proposed two blocks,** though it sat for 160. That was a defect of the lab. A twin is a copy of its node, it was given no archive, and a node that has dropped a volume does not start without one.
+  In a small run with drops the twins made no double proposal before the fix, and 25 after it. The twins of the simulation still lack an archive.
+- **`apart-between`: the unsynced write survived vm-0's first loss of power,** so that fault counts only as a kill. We do not know why. The script syncs each disk once the lab's own faults are over, 8 s earlier, and that may still have been running. It now logs when that ends.
+
+The evidence of `apart-between` was 29 GB and filled the checker's disk. It was gathered again eight minutes later, from the same ledger at rest, with no fault played again. Two fifths of it were spare columns.

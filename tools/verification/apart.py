@@ -160,7 +160,7 @@ class Share:
 
     def play(self) -> None:
         start = load(f"{self.home}/c/start")
-        director = f"{self.lab} fault --dir {self.cluster} --workload {self.work}/short.json --start {start} --host {self.host} > {self.work}/{self.host}.record && sync -f {self.disk}"
+        director = f"{self.lab} fault --dir {self.cluster} --workload {self.work}/short.json --start {start} --host {self.host} > {self.work}/{self.host}.record && sync -f {self.disk} && date +synced=%T.%3N"
         commands = steps.load_commands(self.options.bin, self.cluster, self.work, start, self.host) if self.host == self.chief else [director] * bool(self.local())
         write(f"{self.home}/played", [p.wait() for p in list(map(self.spawn, commands))])
 

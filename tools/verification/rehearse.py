@@ -11,7 +11,7 @@ from apart import schedule
 from machine import Machine, connect, cut
 from steps import HERE, each, write_run
 
-run, programs, folder = sys.argv[1], *map(os.path.abspath, sys.argv[2:])
+run, programs, folder = sys.argv[1], os.path.abspath(sys.argv[2]), os.path.abspath(sys.argv[3])
 machines = {m.host: m for m in (Machine(i, f"{folder}/m{i}", cores=4 if i < 11 else 16, threads=2) for i in range(12))}
 
 

@@ -7,7 +7,8 @@ from typing import Any, TypeVar
 from machine import sh, write
 
 HERE, PARTS = os.path.dirname(os.path.abspath(__file__)), 3
-T, U = TypeVar("T"), TypeVar("U")
+T = TypeVar("T")
+U = TypeVar("U")
 
 
 def load(path: str) -> Any:
