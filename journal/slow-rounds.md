@@ -77,4 +77,4 @@ But bursts on an idle ledger would then give each of 21 liars a second, against 
 The simulator passed with `-full` and 1,500 seeds of chaos, and with 3,000 new seeds. The search passed 163 new trials.
 
 **One of 109 new storms failed** its check "whole nodes", on seed 113342000058. That seed also failed in 4 of 72 runs at the commit before these changes.
-In the one that was traced, a node that had been replaced still reported one damaged record after ten minutes. The check excuses such a node's missing columns, and not its damaged ones. Neither the node nor the check was changed.
+In the one that was traced, a node that had been replaced still reported one damaged record after ten minutes. The check excuses such a node's missing columns, and not its damaged ones. That is [bug 233](bugs/233-a-retired-node-stayed-damaged.md).

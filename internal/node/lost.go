@@ -122,7 +122,7 @@ func (bf *backfill) takeStock() {
 	manifests := bf.store.SuspectManifests(fillPage) // no write-off makes up for one of these
 	damaged := len(bf.store.SuspectBlocks(fillPage)) + len(manifests)
 	for _, gap := range gaps {
-		if bf.store.Damaged(gap.Batch) && !slices.Contains(manifests, gap.Batch) && !bf.isWithin(v.WrittenOff, gap) {
+		if v.seat >= 0 && bf.store.Damaged(gap.Batch) && !slices.Contains(manifests, gap.Batch) && !bf.isWithin(v.WrittenOff, gap) {
 			damaged++
 		}
 	}
@@ -155,6 +155,6 @@ func (bf *backfill) isWithin(spans ledger.Spans, gap store.Gap) bool {
 // holes is what a node knows itself to lack. The first two counts stop at a cap.
 type holes struct {
 	missing int // ordered batches without a column or a manifest
-	damaged int // blocks and batches that failed a read and are not mended, but for columns that are written off
+	damaged int // blocks and batches that failed a read and are not mended, but for columns that are written off, or a retired node's
 	stuck   remote.Stuck
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/agenda"
@@ -291,4 +292,29 @@ func TestABatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T) {
 	if !stuckAfterFailing() {
 		t.Error("with the block on no node, the batch is not reported")
 	}
+}
+
+// Others may need its blocks and manifests as a last resort. It has no seat, and so no column to fetch.
+func TestARetiredNodeMendsItsManifestsAndGivesUpItsColumns(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	first, second := l.Offer(nil, l.Draft()), l.Offer(nil, l.Draft())
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{first, second}})
+	history := rottedHistory(t, l, new(l.Column(first.Certificate.Batch, 0)), second.Manifest)
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		n := bare(l, sign.NewKey().Public())
+		n.ctx, n.store, n.Log = ctx, history, slog.New(slog.DiscardHandler)
+		n.Network = &remnant{ledger: l, columns: map[string]int{l.State.Committee.Seats[1].Address: 1}}
+		n.metrics = newMetrics(n)
+		n.running.Go(n.backfill.fillColumns)
+		defer n.sources.fetcher.Close()
+		defer n.running.Close()
+		defer cancel()
+		time.Sleep(time.Minute)
+		n.backfill.takeStock()
+		mended, _ := history.Has(second.Certificate.Batch)
+		if left := n.backfill.holes.Load(); !mended || left.damaged != 0 || left.missing != 1 || left.stuck.Count != 0 {
+			t.Errorf("the manifest is mended: %v; left: %+v", mended, left)
+		}
+	})
 }
