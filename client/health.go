@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/internal/base/code"
 )
 
 const (
@@ -38,6 +40,7 @@ type standing struct {
 	ended   time.Time // when one last ended
 	won     time.Time // when it last served a call
 	prompt  time.Time // when it last served one before a hedge was due
+	shed    time.Time // when it last turned one away for want of room
 	shunned time.Time // when it last failed or was probed; zero if it is in good standing
 }
 
@@ -59,6 +62,9 @@ func (h *health) end(began time.Time, err error, now time.Time) {
 	defer h.mu.Unlock()
 	h.calls--
 	h.ended = now
+	if shed(err) && code.Of(err) == code.Overloaded { // a throttle is for one member alone
+		h.shed = now
+	}
 	switch {
 	case err == errAbandoned:
 	case faulty(err):

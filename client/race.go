@@ -227,7 +227,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 		return true
 	case hedge:
 		return r.spend(0, now) || r.blackout() && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
-	case next.health[r.duty].get().standsIn(now):
+	case next.health[r.duty].get().standsIn(now) && !(further && met(code.Overloaded) && r.shedsOthers(next, now)):
 		return true
 	case further && met(code.Overloaded):
 		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now) ||
@@ -236,6 +236,12 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
 	return true
+}
+
+// shedsOthers reports whether a gateway has just shed a call of the Ledger's, and never one of this member's.
+// No window would pace a detour to it, so a process with thousands of members would have each refused by every gateway.
+func (r *race) shedsOthers(l *lane, now time.Time) bool {
+	return now.Sub(l.health[r.duty].get().shed) < r.patience && !r.windows.paces(l.gateway)
 }
 
 // outrun reports whether other calls have shown what a hedge would: since this call's attempts

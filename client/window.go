@@ -60,6 +60,13 @@ func (ws *windows) shedding(g *gateway) bool {
 	return w.sheds > 0
 }
 
+// paces reports whether g has ever shed a call.
+func (ws *windows) paces(g *gateway) bool {
+	w := ws.lock(g)
+	defer ws.mu.Unlock()
+	return w.size > 0
+}
+
 // backlogged reports whether calls are queued behind closed windows.
 func (ws *windows) backlogged() bool {
 	ws.mu.Lock()
