@@ -288,3 +288,26 @@ func TestTheWindowLeavesRoomForTheCapacityWhenAnOverloadBegins(t *testing.T) {
 		}
 	}
 }
+
+// A quiet gateway's rate is only its load, so any burst looks like more than the dealers can carry.
+func TestAQuietGatewayTakesASmallBurstThroughAHiccup(t *testing.T) {
+	m := newModel(5000, 50*time.Millisecond)
+	m.run(100, time.Second)
+	m.run(0, 10*time.Second)
+	m.capacity = 100
+	shed := m.run(500, 1500*time.Millisecond).shed
+	m.capacity = 5000
+	if shed += m.run(500, time.Second).shed; shed > 0 {
+		t.Errorf("%d trades were shed", shed)
+	}
+}
+
+func TestAQuietGatewayStillMeetsAnOverload(t *testing.T) {
+	for _, rate := range []int{200, 5000} {
+		m := newModel(100, 50*time.Millisecond)
+		m.run(0, 10*time.Second)
+		if r := m.run(rate, 10*time.Second); r.mostUnsaved > max(rate, 500) {
+			t.Errorf("at %d a second, %d trades were let in before the window closed", rate, r.mostUnsaved)
+		}
+	}
+}
