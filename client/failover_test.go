@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
@@ -165,5 +169,78 @@ func TestOneGatewayCannotChooseACallsCode(t *testing.T) {
 		if code.Of(err) != c.want {
 			t.Errorf("%v: got %v, want %v", c.words, code.Of(err), c.want)
 		}
+	}
+}
+
+// The dealers have just gone, so gateways decline fallbacks for a while, and the member's trades use up its tokens.
+func TestADeclinedFallbackDoesNotHoldUpARefusal(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l, m := bareMember()
+		l.gateways = []*gateway{new(gateway), new(gateway), new(gateway)}
+		m.first, m.timeout = l.gateways[0], 30*time.Second
+		l.usual[listing].estimate.Store(int64(600 * time.Millisecond)) // so no hedge is free
+		began := time.Now()
+		_, err := withQuorum(t.Context(), m, func(ctx context.Context, g *gateway) (none struct{}, _ error) {
+			if g != m.first && time.Since(began) < 5*time.Second {
+				return none, api.ErrDeclined
+			}
+			pause(ctx, time.Second)
+			l.budget.credit(-l.budget.balance(time.Now()), time.Now())
+			return none, code.Unconfirmed
+		})
+		if took := time.Since(began); code.Of(err) != code.Unconfirmed || took > 15*time.Second {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+func TestAStreamsTimeoutQuotesTheGateways(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l, m := bareMember()
+		l.gateways, m.timeout = []*gateway{new(gateway)}, 10*time.Second
+		page := &transfer{link: newCongestion()}
+		err := page.run(t.Context(), m, func(ctx context.Context, m *Member) error {
+			return saveAt(ctx, m, func(*gateway) (time.Duration, error) { return 0, code.Unavailable.Errorf("no dealers") })
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "no dealers") {
+			t.Errorf("the stream ended with: %v", err)
+		}
+	})
+}
+
+// Each member of one process makes one trade. A gateway that is full serves one call in five.
+func TestAProcessWithManyMembersDetoursOnlyToGatewaysWithRoom(t *testing.T) {
+	const gateways, members = 4, 2000
+	play := func(full int) (saved, attempts int64) {
+		var saves, calls atomic.Int64
+		bubble.Test(t, func(t *testing.T) {
+			l, _ := bareMember()
+			for range gateways {
+				l.gateways = append(l.gateways, new(gateway))
+			}
+			serve := func(g *gateway) (time.Duration, error) {
+				if calls.Add(1)%5 > 0 && slices.Index(l.gateways, g) < full {
+					return usual, code.Overloaded.After(10*time.Second, "full")
+				}
+				return usual, nil
+			}
+			var trades sync.WaitGroup
+			for range members {
+				time.Sleep(5 * time.Millisecond)
+				trades.Go(func() {
+					if saveAt(t.Context(), &Member{ledger: l, windows: new([duties]windows), timeout: 2 * time.Second}, serve) == nil {
+						saves.Add(1)
+					}
+				})
+			}
+			trades.Wait()
+		})
+		return saves.Load(), calls.Load()
+	}
+	if _, attempts := play(gateways); attempts > members*3/2 {
+		t.Errorf("with every gateway full, %d trades were sent %d times", members, attempts)
+	}
+	if saved, _ := play(gateways - 1); saved < members*9/10 {
+		t.Errorf("one gateway had room, and %d of %d trades were saved", saved, members)
 	}
 }

@@ -143,7 +143,7 @@ func (r *race) start(now time.Time) *lane {
 func (r *race) hopeful(now time.Time) bool {
 	return slices.ContainsFunc(r.lanes, func(l lane) bool {
 		if l.running {
-			return now.Sub(l.began) < stuckAfter*r.patience
+			return now.Sub(l.began) < stuckAfter*r.patience && !r.refuses(l.err)
 		}
 		return shed(r.obstacle(&l, now)) && now.Sub(r.began) < shedPatience*r.patience
 	})
@@ -228,6 +228,8 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 	case hedge:
 		return r.spend(0, now) || r.blackout() && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
 	case next.health[r.duty].get().standsIn(now) && !(further && met(code.Overloaded) && r.shedsOthers(next, now)):
+		return true
+	case further && !r.refused.IsZero() && !r.hopeful(now): // the refusal stands only once every gateway has been asked
 		return true
 	case further && met(code.Overloaded):
 		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now) ||

@@ -55,6 +55,8 @@ export class Race {
   #hedges = 0;
   /** Tokens. */
   #spent = 0;
+  /** Whether any gateway has refused the call. */
+  #refused = false;
 
   /** The gateways are in the order of preference. */
   constructor(
@@ -108,7 +110,7 @@ export class Race {
   #hopeful(now: number): boolean {
     const { promptMs } = this.pace.budget;
     return this.#lanes.some((lane) => {
-      if (lane.running) return now - lane.began < SILENCE_PATIENCE * promptMs;
+      if (lane.running) return now - lane.began < SILENCE_PATIENCE * promptMs && !this.#refuses(lane);
       const error = obstacle(lane, now);
       return !!error && isShed(error) && now - this.#began < SHED_PATIENCE * promptMs;
     });
@@ -149,6 +151,7 @@ export class Race {
     if (next.standing.standsIn(now)) return true;
     const further = (next.began === -Infinity && next !== this.#lanes[0]) || next.error === DECLINED;
     const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
+    if (further && this.#refused && !this.#hopeful(now)) return true; // the refusal stands only once every gateway has been asked
     if (met("overloaded")) return next.standing.shedding || (now >= this.#detourAt(now) && this.#spend(0, now));
     if (!met("unavailable") && next.error?.code !== "unavailable") return true;
     return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
@@ -207,6 +210,7 @@ export class Race {
     lane.error = error;
     if (error === AGAIN) return;
     if (error === DECLINED && lane.hedge) this.#hedges--;
+    this.#refused ||= this.#refuses(lane);
     if (this.#refuses(lane) && now - lane.began < this.pace.budget.promptMs) {
       this.pace.budget.credit(this.#spent, now); // it is a prompt answer too
       this.#spent = 0;
