@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -63,6 +64,8 @@ type transfer struct {
 	divided  bool
 	ahead    int64  // the bytes in flight when it was admitted
 	winner   timing // of the longest call of the gateway that served it
+
+	cameEmpty atomic.Bool // some gateway has answered that the page has no blocks
 }
 
 // partsPlace puts the parts of a divided entry before all entries, some of which wait for it to end.
@@ -104,7 +107,7 @@ func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Con
 	}
 	racing, abort := context.WithCancelCause(context.WithValue(ctx, transferKey{}, t))
 	defer abort(nil)
-	go func() { abort(t.link.watch(racing, m, t.since, reset)) }()
+	go func() { abort(t.watch(racing, m, reset)) }()
 
 	err := race(racing, t.inTurn(m).WithTimeout(0))
 	excuse, excused := errors.AsType[*code.Error](err)
@@ -155,11 +158,12 @@ func (t *transfer) hold(l *Ledger) time.Duration {
 //
 // Many large answers on a link that has turned slow all arrive at the very end. So if nothing is served
 // for a callTimeout, a window that has grown starts afresh, and what is on the way is given up.
-func (c *congestion) watch(ctx context.Context, m *Member, since time.Time, reset <-chan struct{}) error {
+func (t *transfer) watch(ctx context.Context, m *Member, reset <-chan struct{}) error {
+	c := t.link
 	for began := time.Now(); ; {
 		c.mu.Lock()
-		idle, starved := time.Since(later(began, c.served)), time.Since(later(since, c.served))
-		stalled := idle >= callTimeout+c.latency && c.window > firstWindow
+		idle, starved := time.Since(later(began, c.served)), time.Since(later(t.since, c.served))
+		stalled := idle >= callTimeout+c.latency && c.window > firstWindow && !t.awaitsDealers(m.ledger)
 		wait := callTimeout + c.latency - idle%(callTimeout+c.latency)
 		if stalled {
 			m.ledger.hangUp()
@@ -180,6 +184,11 @@ func (c *congestion) watch(ctx context.Context, m *Member, since time.Time, rese
 			return nil
 		}
 	}
+}
+
+// awaitsDealers reports whether what a page lacks is a proof of the tip, and not room on the link.
+func (t *transfer) awaitsDealers(l *Ledger) bool {
+	return t.cameEmpty.Load() && !slices.ContainsFunc(l.inUse(), func(g *gateway) bool { return g.arriving.Load() > 0 })
 }
 
 // hangUp closes the connections over which large answers are arriving, since the rest of those would hold up the next.

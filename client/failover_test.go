@@ -185,7 +185,7 @@ func TestADeclinedFallbackDoesNotHoldUpARefusal(t *testing.T) {
 				return none, api.ErrDeclined
 			}
 			pause(ctx, time.Second)
-			l.budget.credit(-l.budget.balance(time.Now()), time.Now())
+			l.SpendAllTokens()
 			return none, code.Unconfirmed
 		})
 		if took := time.Since(began); code.Of(err) != code.Unconfirmed || took > 15*time.Second {

@@ -58,3 +58,6 @@ func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry,
 
 // LimitScan lowers the number of the ledger's trades that the outbox looks through unasked.
 func (o *Outbox) LimitScan(trades uint64) { o.maxScan = trades }
+
+// SpendAllTokens leaves the Ledger as trades that are shed for a while do.
+func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()), time.Now()) }

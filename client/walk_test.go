@@ -271,3 +271,25 @@ func TestAGatewaysWordThatTheLedgerIsIdleHidesNoOutage(t *testing.T) {
 		}
 	}
 }
+
+// Each proof of the tip waits for the one before it, and both time out. With no hedges, asking
+// every gateway takes longer than a stream waits before it takes its link to have stalled.
+func TestAStreamWithNoTokensEndsAsUnconfirmed(t *testing.T) {
+	onALink(t, 3, func(t *testing.T, s *narrowSite) {
+		s.trade(3, 20, 100)
+		m := s.member(t, readtest.Counterparty).WithTimeout(30 * time.Second)
+		for _, g := range s.gateways {
+			g.set(vice{tip: func(digest.Hash) (*attest.TipProof, error) {
+				m.Ledger().SpendAllTokens()
+				time.Sleep(6 * time.Second)
+				return nil, code.Unconfirmed
+			}})
+		}
+		var err error
+		for _, err = range m.Find(t.Context(), 1, false) {
+		}
+		if !errors.Is(err, code.Unconfirmed) {
+			t.Errorf("the stream ended with: %v", err)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -18,6 +19,8 @@ type undecided struct {
 	*fakeDealers
 	until atomic.Int64 // in Unix nanoseconds
 	asked atomic.Int64
+
+	unreached atomic.Int64 // how many of the next calls find their dealer down
 }
 
 func (n *undecided) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
@@ -25,7 +28,12 @@ func (n *undecided) Call(ctx context.Context, to peer.Addr, m peer.Method, reque
 		return n.fakeDealers.Call(ctx, to, m, request)
 	}
 	n.asked.Add(1)
-	time.Sleep(500 * time.Millisecond)
+	if n.unreached.Add(-1) >= 0 {
+		return nil, code.Unavailable
+	}
+	if !follow.Sleep(ctx, 500*time.Millisecond) {
+		return nil, ctx.Err()
+	}
 	return wire.Marshal(new(remote.TipReply)), nil
 }
 
@@ -43,6 +51,22 @@ func TestAProofOfTheTipOutlastsASlowBlock(t *testing.T) {
 		r.want(code.Unconfirmed, prove(time.Hour))
 		if asked := dealers.asked.Load(); asked > 4*7 {
 			t.Errorf("four dealers were asked %d times for one proof", asked)
+		}
+	})
+}
+
+// The dealers that are left have voted for a block which they are too few to seal.
+func TestAProofOfTheTipFailsAtOnceWithTooFewDealers(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		dealers := &undecided{fakeDealers: r.fakeDealers}
+		client := r.startGatewayOn(dealers)
+		dealers.until.Store(time.Now().Add(time.Hour).UnixNano())
+		dealers.unreached.Store(2)
+		began := time.Now()
+		_, err := client.Tip(r.ctx, r.as(0), make([]byte, 32))
+		r.want(code.Unconfirmed, err)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the proof failed only after %v", took)
 		}
 	})
 }

@@ -116,7 +116,7 @@ func proveTipOnce(ctx context.Context, network peer.Network, v *ledger.Verifier,
 	p := newTipPoll(v, challenge)
 	p.patient = true
 	p.ask(ctx, remote.Dealers(network, p.sitting))
-	for p.waiting > 0 && !p.proven() && v.Latest() == p.sitting && ctx.Err() == nil {
+	for p.waiting > 0 && p.waiting+len(p.claims) >= p.sitting.Size().Quorum() && !p.proven() && v.Latest() == p.sitting && ctx.Err() == nil {
 		select {
 		case reply := <-p.replies:
 			p.take(reply)
@@ -124,7 +124,7 @@ func proveTipOnce(ctx context.Context, network peer.Network, v *ledger.Verifier,
 		}
 	}
 	if !p.proven() {
-		return nil, code.Unconfirmed.Errorf("%d dealers say where the ledger ends, and it takes %d to rule out a later block", len(p.claims), p.sitting.Size().Quorum())
+		return nil, code.Unconfirmed.Errorf("at most %d dealers say where the ledger ends, and it takes %d to rule out a later block", p.waiting+len(p.claims), p.sitting.Size().Quorum())
 	}
 	return &attest.TipProof{Tip: *p.highest, Epoch: p.sitting.Epoch, Claims: p.claims}, nil
 }
