@@ -227,7 +227,9 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 		return true
 	case hedge:
 		return r.spend(0, now) || r.blackout() && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
-	case next.health[r.duty].get().standsIn(now) && !(further && met(code.Overloaded) && r.shedsOthers(next, now)):
+	case further && met(code.Overloaded) && r.shedsOthers(next, now):
+		return r.spend(budgetReserve, now) // only what has been earned
+	case next.health[r.duty].get().standsIn(now):
 		return true
 	case further && !r.refused.IsZero() && !r.hopeful(now): // the refusal stands only once every gateway has been asked
 		return true
