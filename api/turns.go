@@ -35,18 +35,22 @@ func (t *Turns) LongestWait() time.Duration { return time.Duration(t.longest.Swa
 // await returns when it is the connection's turn. A turn lasts until the connection has been read dry. Calls that
 // were left in its socket would grow old where no limiter sees them, and be served after their callers had given up.
 // Anyone can keep a socket full, so a turn also ends with as many calls as a client has open on one.
-func (t *Turns) await(c *conn) {
+//
+// It returns how long ago the connection asked for this turn.
+func (t *Turns) await(c *conn) (waited time.Duration) {
 	began := time.Since(c.accepted)
 	if c.callsLeft.Add(-1) >= 0 || began < time.Duration(c.turnEnds.Load()) {
-		return
+		return began - time.Duration(c.askedAt.Load())
 	}
 	t.next <- struct{}{}
 	runtime.Gosched()
 	<-t.next
 	now := time.Since(c.accepted)
+	c.askedAt.Store(int64(began))
 	c.callsLeft.Store(callsPerLink - 1)
 	c.turnEnds.Store(int64(now + turnLength))
 	if wait := int64(now - began); wait > t.longest.Load() {
 		t.longest.Store(wait)
 	}
+	return now - began
 }

@@ -88,3 +88,26 @@ func TestAFloodKeepsNoTurnForGood(t *testing.T) {
 		}
 	})
 }
+
+// A lull is a connection that is silent for a minute, and then fills a read.
+type lull struct{ net.Conn }
+
+func (lull) Read(p []byte) (int, error) { time.Sleep(time.Minute); return len(p), nil }
+
+func TestACallsWaitCountsTheBacklogBeforeItAndNoSilence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		turns, c := NewTurns(), arrive(NewConnections(), 1)
+		for want := range time.Duration(5) {
+			c.Read(make([]byte, 100))
+			if waited := turns.await(c); waited != want*time.Second {
+				t.Errorf("call %d of a backlog, at one a second, waited %v", want, waited)
+			}
+			time.Sleep(time.Second)
+		}
+		c.Conn = lull{c.Conn}
+		c.Read(make([]byte, 100))
+		if waited := turns.await(c); waited != 0 {
+			t.Errorf("a call after a silence waited %v", waited)
+		}
+	})
+}

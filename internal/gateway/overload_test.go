@@ -262,3 +262,18 @@ func TestTheReceiptOfATradeThatWasSentTwiceDoesNotYield(t *testing.T) {
 		}
 	})
 }
+
+// The backlog is in the sockets, so the dealers are prompt and the window stays open.
+func TestATradeThatHasWaitedTooLongForCPUIsRefused(t *testing.T) {
+	r, d, token := idleLimiters(t)
+	enter := func(procedure string, waited time.Duration) error {
+		_, err := d.enter(api.Call{Procedure: procedure, Token: token(0), Waited: waited}, time.Now())
+		return err
+	}
+	for range admission.MinWindow {
+		r.must(enter(api.GatewayServiceSubmitProcedure, time.Minute))
+	}
+	r.want(code.Overloaded, enter(api.GatewayServiceSubmitProcedure, longestWait+1))
+	r.must(enter(api.GatewayServiceSubmitProcedure, longestWait))
+	r.must(enter(api.GatewayServiceTipProcedure, time.Minute))
+}

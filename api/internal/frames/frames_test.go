@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -309,41 +308,6 @@ func TestAbortingACallInItsBodySparesTheConnection(t *testing.T) {
 		conn.Write(append([]byte{0, 0}, request(2, "echo", 0)...))
 		if second := next(); first != kindRefusal || second != kindAnswer {
 			t.Errorf("the frames were of kinds %d and %d", first, second)
-		}
-	})
-}
-
-// A tally is a connection that counts what is written to it.
-type tally struct {
-	net.Conn
-	writes, bytes atomic.Int64
-}
-
-func (*tally) SetWriteDeadline(time.Time) error { return nil }
-
-func (c *tally) Write(p []byte) (int, error) {
-	c.writes.Add(1)
-	c.bytes.Add(int64(len(p)))
-	return len(p), nil
-}
-
-func TestAnswersThatAreReadyTogetherShareAWrite(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	bubble.Test(t, func(t *testing.T) {
-		const answers = 1000
-		conn, block := new(tally), make(chan struct{})
-		w := newWriter(conn, nil)
-		for range answers {
-			go func() {
-				<-block
-				w.send(t.Context(), header{kind: kindAnswer}, "", nil)
-			}()
-		}
-		synctest.Wait()
-		close(block)
-		synctest.Wait()
-		if conn.bytes.Load() != answers*headerSize || conn.writes.Load() > answers/10 {
-			t.Errorf("%d answers took %d writes, of %d bytes in all", answers, conn.writes.Load(), conn.bytes.Load())
 		}
 	})
 }

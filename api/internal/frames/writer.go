@@ -3,7 +3,6 @@ package frames
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -77,8 +76,6 @@ func (w *writer) add(limit int, h header, names string, body []byte) bool {
 }
 
 func (w *writer) flush() {
-	// Go runs a new goroutine ahead of all that are ready. Each of a block's receipts would so get a write of its own.
-	runtime.Gosched()
 	for queue := w.take(); queue != nil; queue = w.take() {
 		select {
 		case w.emptied <- struct{}{}:
