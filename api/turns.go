@@ -9,7 +9,7 @@ import (
 const (
 	// turnsPerCore is how many connections may be about to start their turns at once, for each core.
 	turnsPerCore = 4
-	// turnLength is the least time for which a connection may start calls before it waits for another turn.
+	// turnLength is how long a turn lasts at least, for each call that it has started.
 	turnLength = 30 * time.Millisecond
 )
 
@@ -34,23 +34,31 @@ func (t *Turns) LongestWait() time.Duration { return time.Duration(t.longest.Swa
 
 // await returns when it is the connection's turn. A turn lasts until the connection has been read dry. Calls that
 // were left in its socket would grow old where no limiter sees them, and be served after their callers had given up.
+// Most of a large backlog is with its sender, and the socket runs dry now and then, so each call lengthens the turn.
 // Anyone can keep a socket full, so a turn also ends with as many calls as a client has open on one.
 //
-// It returns how long ago the connection asked for this turn.
+// It returns about how long the call has waited: for the turn, and then behind others in the socket.
 func (t *Turns) await(c *conn) (waited time.Duration) {
-	began := time.Since(c.accepted)
-	if c.callsLeft.Add(-1) >= 0 || began < time.Duration(c.turnEnds.Load()) {
-		return began - time.Duration(c.askedAt.Load())
+	began, dry, calls := time.Since(c.accepted), c.ranDry.Swap(false), c.turnCalls.Add(1)
+	ends := time.Duration(c.turnEnds.Load())
+	if ends > 0 && calls < callsPerLink && (!dry || began < ends+time.Duration(calls-1)*turnLength) {
+		if dry {
+			c.filledAt.Store(int64(began))
+		}
+		return began + time.Duration(c.turnWait.Load()-c.filledAt.Load())
 	}
+	c.turnEnds.Store(0) // by HTTP, further calls may come meanwhile
 	t.next <- struct{}{}
 	runtime.Gosched()
 	<-t.next
 	now := time.Since(c.accepted)
-	c.askedAt.Store(int64(began))
-	c.callsLeft.Store(callsPerLink - 1)
+	waited = now - began
+	c.filledAt.Store(int64(now))
+	c.turnWait.Store(int64(waited))
+	c.turnCalls.Store(0)
 	c.turnEnds.Store(int64(now + turnLength))
-	if wait := int64(now - began); wait > t.longest.Load() {
-		t.longest.Store(wait)
+	if int64(waited) > t.longest.Load() {
+		t.longest.Store(int64(waited))
 	}
-	return now - began
+	return waited
 }

@@ -111,3 +111,23 @@ func TestACallsWaitCountsTheBacklogBeforeItAndNoSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeBacklogKeepsItsTurnThoughItsSocketRunsDryForAMoment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		turns, c := NewTurns(), arrive(NewConnections(), 1)
+		for range 50 {
+			turns.await(c)
+		}
+		c.Conn = trickle{c.Conn}
+		waitsAfter := func(pause time.Duration) bool {
+			time.Sleep(pause)
+			before := c.turnEnds.Load()
+			c.Read(make([]byte, 100))
+			turns.await(c)
+			return c.turnEnds.Load() != before
+		}
+		if waitsAfter(time.Second) || !waitsAfter(time.Second) {
+			t.Error("a turn of 50 calls must outlast a pause of one second, and not of two")
+		}
+	})
+}

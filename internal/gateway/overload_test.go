@@ -232,16 +232,20 @@ func TestAGatewayThatIsShortOfCPURefusesTradesLast(t *testing.T) {
 		turn            time.Duration
 		yields, refuses bool
 	}{{100 * time.Millisecond, false, false}, {2 * time.Second, true, false}, {5 * time.Second, true, true}} {
-		d, now := newLimiters(nil), time.Now()
+		_, d, token := idleLimiters(t)
+		now := time.Now()
 		for range 40 {
 			now = now.Add(admission.Tick)
 			d.window.Answered(100, time.Millisecond)
 			d.noteWaits(c.turn, 0)
 			d.adjust(true, 100*time.Millisecond, now)
 		}
+		for range 100 {
+			d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0), Waited: c.turn}, now)
+		}
 		reads, declines := d.queues[readingOne].Places(), time.Duration(d.fallbackWait.Load()) == api.DeclineFallbacks
-		if declines != c.yields || (reads < 100) != c.yields || (d.trades.Places() < 100) != c.refuses {
-			t.Errorf("with turns after %v: %d places for trades, %d for reads, and declines is %v", c.turn, d.trades.Places(), reads, declines)
+		if declines != c.yields || (reads < 100) != c.yields || (d.trades.Taken() < 100) != c.refuses {
+			t.Errorf("with turns after %v: %d trades got in, reads have %d places, and declines is %v", c.turn, d.trades.Taken(), reads, declines)
 		}
 	}
 }
