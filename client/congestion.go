@@ -65,7 +65,8 @@ type transfer struct {
 	ahead    int64  // the bytes in flight when it was admitted
 	winner   timing // of the longest call of the gateway that served it
 
-	cameEmpty atomic.Bool // some gateway has answered that the page has no blocks
+	cameEmpty atomic.Bool  // some gateway has answered that the page has no blocks
+	fetching  atomic.Int32 // attempts that are waiting for the page
 }
 
 // partsPlace puts the parts of a divided entry before all entries, some of which wait for it to end.
@@ -163,7 +164,7 @@ func (t *transfer) watch(ctx context.Context, m *Member, reset <-chan struct{}) 
 	for began := time.Now(); ; {
 		c.mu.Lock()
 		idle, starved := time.Since(later(began, c.served)), time.Since(later(t.since, c.served))
-		stalled := idle >= callTimeout+c.latency && c.window > firstWindow && !t.awaitsDealers(m.ledger)
+		stalled := idle >= callTimeout+c.latency && c.window > firstWindow && !t.awaitsDealers()
 		wait := callTimeout + c.latency - idle%(callTimeout+c.latency)
 		if stalled {
 			m.ledger.hangUp()
@@ -187,9 +188,7 @@ func (t *transfer) watch(ctx context.Context, m *Member, reset <-chan struct{}) 
 }
 
 // awaitsDealers reports whether what a page lacks is a proof of the tip, and not room on the link.
-func (t *transfer) awaitsDealers(l *Ledger) bool {
-	return t.cameEmpty.Load() && !slices.ContainsFunc(l.inUse(), func(g *gateway) bool { return g.arriving.Load() > 0 })
-}
+func (t *transfer) awaitsDealers() bool { return t.cameEmpty.Load() && t.fetching.Load() == 0 }
 
 // hangUp closes the connections over which large answers are arriving, since the rest of those would hold up the next.
 func (l *Ledger) hangUp() {

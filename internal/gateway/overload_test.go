@@ -228,12 +228,12 @@ func TestAFallbackWaitsOnlyWhileTradesAreLateHereToo(t *testing.T) {
 }
 
 func TestAGatewayThatIsShortOfCPURefusesTradesLast(t *testing.T) {
+	_, idle, token := idleLimiters(t)
 	for _, c := range []struct {
 		turn            time.Duration
 		yields, refuses bool
 	}{{100 * time.Millisecond, false, false}, {2 * time.Second, true, false}, {5 * time.Second, true, true}} {
-		_, d, token := idleLimiters(t)
-		now := time.Now()
+		d, now := newLimiters(idle.members), time.Now()
 		for range 40 {
 			now = now.Add(admission.Tick)
 			d.window.Answered(100, time.Millisecond)
