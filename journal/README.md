@@ -41,6 +41,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [cost-of-refusing](cost-of-refusing.md) | Where an overloaded gateway's CPU and link go, rations, and attacks on the design for overload. |
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
 | [turns-and-fallbacks](turns-and-fallbacks.md) | Why new calls wait for a busy gateway's CPU, and a second gateway decides whether a hedge is worth a handshake. |
+| [waits-in-sockets](waits-in-sockets.md) | Where an overload's CPU goes, and why a trade is refused for its own wait. |
 | [client-budget](client-budget.md) | One budget for hedges, detours and redials, and what each of the SDK's devices is worth. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |

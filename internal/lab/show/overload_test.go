@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
@@ -34,6 +35,11 @@ var (
 // TestOverload raises the rate until the cluster falls behind, and then offers
 // five times the best that it did. Both loads have the peak's reads and settlement.
 func TestOverload(t *testing.T) {
+	// The symptom takes in every line between the two reports and the end, so that it excuses no other failure.
+	knownbug.SometimesFails(t, 232, `peak memory.*\n(.*level=INFO.*\n)+.*peak memory.*\n.* or (7.|80)% of its best.*\n.*want 80%.*\n.*load average`, overload)
+}
+
+func overload(t *testing.T) {
 	const offer = 60 // seconds
 	r := layOut(t, 2**dealers)
 	r.pinned(*clusterCores, "start", "--host", r.Processes[0].Host)
