@@ -46,7 +46,7 @@ The opposite mistake was there too: a call that filled its first read kept a tur
 
 | Tried | What happened |
 |---|---|
-| The writer yields before its first write | Go runs a new goroutine first, so 1,000 receipts that were ready together took 986 writes. Yielding cut that to under 100, and saved about 3% of the core. But in a flood, answers waited behind every busy reader, members sent on, and `unavailable` rose to 18% |
+| The writer yields before its first write | Go runs a new goroutine first, so 1,000 receipts that were ready together took 986 writes. Yielding cut that to under 100, and saved about 3% of the core. But in a flood `unavailable` rose to 18%, probably because refusals waited behind every busy reader while members sent on |
 | A trade that follows its proof needs no second turn | 74 and 65% in the first 10 s, against 68 and 86% |
 | The beat jumps to its longest at a wait of 0.1 s | No gain. The costs of batches and blocks as such were already small |
 | `GOGC=150`, for fewer page faults | Faults fell by 2 points, and collections rose by 4 |
