@@ -93,7 +93,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standby-chain](standby-chain.md) | Standbys feed each other, and go round a slow mate without all turning to the dealer. |
-| [standby-cpu](standby-cpu.md) | What the index costs a standby, and merging tables of IDs once. |
+| [standby-cpu](standby-cpu.md) | Where a standby's CPU goes: merging tables of IDs once, one write for a reply, and the waking that profiles miss. |
 | [interfaces](interfaces.md) | Each feature timed through each interface: an inbox that waited, a search that left the lanes idle, and cards checked on one core. |
 | [cpu-a-trade](cpu-a-trade.md) | A second pass over every role: each gain, the losers, the roofline, and 200,000 a second. |
 | [shards](shards.md) | Several processes share a settlement, and their files are merged. |
