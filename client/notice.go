@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,24 +15,17 @@ import (
 // maxHintDelay bounds the time over which a gateway can have members spread their fetches of a hint.
 const maxHintDelay = 5 * time.Second
 
-// A hint is the committee that a gateway says will sit next, with its tables. Nothing is ever
-// split for a hint: its tables are used only if the committee that is proven later has the same keys.
-type hint struct {
-	committee *committee.Committee
-	splitter  *Splitter
-}
-
-// hints lets a Ledger prepare for a handover, so that all members do not fetch and compute at its closing.
+// hints lets a Ledger prepare for a handover, so that all members do not fetch the next committee at its closing.
 type hints struct {
-	latest     atomic.Pointer[hint]
+	latest     atomic.Pointer[committee.Committee] // which a gateway says will sit next; nothing is split for it
 	fetching   atomic.Bool
 	completing sync.Mutex
 }
 
 // hintedEpoch returns the epoch of the hint, if that is the next, and otherwise 0.
 func (l *Ledger) hintedEpoch() uint64 {
-	if h := l.hints.latest.Load(); h != nil && h.committee.Epoch == l.verifier.Latest().Epoch+1 {
-		return h.committee.Epoch
+	if h := l.hints.latest.Load(); h != nil && h.Epoch == l.verifier.Latest().Epoch+1 {
+		return h.Epoch
 	}
 	return 0
 }
@@ -66,9 +58,7 @@ func (l *Ledger) fetchHint(g *gateway, as *api.Credential) {
 	if err != nil || wire.Unmarshal(data, c) != nil || c.Epoch != l.verifier.Latest().Epoch+1 {
 		return
 	}
-	if splitter, err := l.buildSplitter(c); err == nil {
-		l.hints.latest.Store(&hint{c, splitter})
-	}
+	l.hints.latest.Store(c)
 }
 
 // complete learns the committee that the hint stood for. If the hint or the completion is false it learns nothing.
@@ -76,21 +66,11 @@ func (l *Ledger) complete(completion []byte) {
 	l.hints.completing.Lock() // every call in flight brings the same
 	defer l.hints.completing.Unlock()
 	h, latest := l.hints.latest.Load(), l.verifier.LatestProven()
-	if h == nil || h.committee.Epoch != latest.Epoch+1 {
+	if h == nil || h.Epoch != latest.Epoch+1 {
 		return
 	}
-	if data, err := latest.Complete(h.committee, completion); err == nil {
+	if data, err := latest.Complete(h, completion); err == nil {
 		_, _ = l.verifier.Advance(data) // the caller goes by the verifier
 		l.checkpoint.update()
 	}
-}
-
-// takeTables drops the hint, and returns its tables if they are those of a proven committee.
-func (hs *hints) takeTables(proven *committee.Committee) *Splitter {
-	h := hs.latest.Swap(nil)
-	if h == nil || h.committee.Epoch != proven.Epoch || !slices.Equal(h.committee.Vault, proven.Vault) ||
-		!slices.Equal(h.committee.DeliveryKeys(), proven.DeliveryKeys()) {
-		return nil
-	}
-	return h.splitter
 }

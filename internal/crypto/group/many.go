@@ -1,5 +1,10 @@
 package group
 
+import (
+	"sync"
+	"sync/atomic"
+)
+
 // An engine works on many points at once. All engines give the same answers.
 type engine interface {
 	decodeEach(in []Encoded, out []Point, ok []bool)
@@ -55,6 +60,22 @@ type Bases struct {
 
 // NewBases builds the tables.
 func NewBases(points []Point) *Bases { return engineFor(len(points), 1, 4).newBases(points) }
+
+// usesBeforeTables is about how many products without tables cost as much as the tables do.
+const usesBeforeTables = 6
+
+// NewLazyBases is NewBases for points that may be used seldom. It keeps them, and builds the tables only once they would have paid.
+func NewLazyBases(points []Point) *Bases {
+	var uses atomic.Int64
+	tables := sync.OnceValue(func() *Bases { return NewBases(points) })
+	return &Bases{func(s *Scalar, out []Encoded) {
+		if uses.Add(1) > usesBeforeTables {
+			tables().MulEach(s, out)
+		} else {
+			MulEach(s, points, out[:len(points)])
+		}
+	}}
+}
 
 // MulEach sets out[i] to the encoding of s times the i-th base.
 func (b *Bases) MulEach(s *Scalar, out []Encoded) { b.mulEach(s, out) }

@@ -183,6 +183,15 @@ type Splitter struct {
 // NewSplitter takes the vault key and each seat's delivery key, which is zero
 // for a seat that has none.
 func NewSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*Splitter, error) {
+	return newSplitter(scope, vault, delivery, group.NewBases)
+}
+
+// NewLazySplitter is NewSplitter, but makes its first few splits without the dealers' tables.
+func NewLazySplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*Splitter, error) {
+	return newSplitter(scope, vault, delivery, group.NewLazyBases)
+}
+
+func newSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded, newBases func([]group.Point) *group.Bases) (*Splitter, error) {
 	if !scope.Size.Valid() || len(delivery) != int(scope.Size) {
 		return nil, code.Malformed.Errorf("%d delivery keys for %d seats", len(delivery), scope.Size)
 	}
@@ -203,7 +212,7 @@ func NewSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*S
 		keys = append(keys, y)
 		sp.keyed = append(sp.keyed, seat)
 	}
-	sp.dealers = group.NewBases(keys)
+	sp.dealers = newBases(keys)
 	return sp, nil
 }
 
