@@ -65,8 +65,26 @@ There are two peaks, one in Keying and one after the closing, and they have diff
 In simulated time, with 10 ms each way, the slowest `Resolve` took 100 to 120 ms without a handover. With one it took 170 to 240 ms in eight runs, and 130 to 165 in six after the second change.
 The slowest trade is one that is in a batch at the closing. It takes 445 to 500 ms against 310 to 330, so it loses that batch's beat and trips, and not just one round trip.
 
-**A wrong guess was the controllers' arithmetic.** At 64 seats a new committee takes 1.7 ms to verify, of which the certificate is 0.8. Its tables take 2.2 ms, which a hint moves into the notice, and the three small tables that are built at first use take 0.12 ms each.
-A usual trade costs a real client 2.1 ms, so keeping those three or skipping the founders' seal was not worth the code.
+**A wrong guess was that the controllers' arithmetic is too small to matter.** At 64 seats a new committee takes 1.7 ms to verify, of which the certificate is 0.8, and its tables take 1.3 to 2.2 ms. But at 1,000 trades a second many trades are some controller's first of the epoch.
+The load took 5 CPUs before a handover, 9 to 10 in the notice, and 10 to 12 after the closing. So tables are no longer built from a hint. A member makes its first six splits without them, at 0.23 ms for the dealers' keys, against 1.48 ms for a first use that builds them.
+Not built: keeping the three small tables of the vault key and the generator, at 0.12 ms each, and checking the certificate during the notice, which needs another form of hint.
+
+### What each change gained
+
+Each pair is three alternating runs on a virtual AMD EPYC of 32 CPUs, with 128 nodes, four gateways and 40,000 real clients at 1,000 trades a second. The workload was cut to 29 s and one handover. Every trade was saved, with no violation.
+
+| Change | Figure, ms | Before | After |
+|---|---|---|---|
+| Ten dealers first, with both changes to the tip | The worst second's p99 in Keying | 3,156, 2,660, 2,875 | 1,575, 1,480, 1,558 |
+| | The longest gap between blocks | 815, 896, 1,047 | 503, 402, 406 |
+| | The worst p99, which follows the closing | 11,181, 6,369, 5,310 | 6,080, 6,010, 6,576 |
+| The beat, with the links for spares | The worst p99 | 7,746, 5,157, 5,099 | 1,920, 2,635, 1,829 |
+| Late tables, with 20,000 clients | The worst p99 | 10,784\*, 2,554, 2,569 | 2,359, 2,295, 13,235\* |
+| | The clients' CPU for a trade | 8.4\*, 6.7, 7.0 | 6.1, 6.1, 6.4\* |
+
+Changes in one row were not timed apart. Keying's peak was 1,410 to 3,234 ms in the second pair, so the first pair flatters that change. Before the second, a gateway's beat fell from 400 ms to 100 at the closing, and stayed there for 3 to 5 s or more.
+
+\* The host took 8 to 12% of the CPU. In the last of these runs no block came for 8 s in Keying, so **that stall is still there** on a machine that is short of CPU.
 
 **Two things wasted time.** On six crowded cores 128 nodes stood for 83 s at one height in Keying, at one trade a second, so that run gave a profile and nothing else. And 22 seats showed no peak at all, since the bursts grow with the square of the seats.
 
@@ -79,3 +97,5 @@ A node already checks and rebuilds what it fetches on half of its cores, and rek
 | One semaphore for fetching and serving | Not built. 21 liars who keep asking for columns would hold nearly every place in its queue, and so slow the node's own return |
 | Standbys and strangers in the same slots | Not built, for the same reason. They keep their 16, which no live batch needs |
 | A limit in bytes a second | Not built. Any figure is too low for a wiped node on a fast link or too high for a slow one, and the asker's window already shrinks when replies queue |
+
+With the bound, the promise check's scenes `wipe-a-third`, `wipe-a-third-in-handover`, `wipes-in-a-row` and `winner-cut-off` held, in one run at 16 dealers and 100 trades a second. Its history was only two minutes long, so it says little about a long return.
