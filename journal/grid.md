@@ -167,3 +167,24 @@ and 8,551 trades met `stale_epoch`. What those controllers were computing was no
 
 Rounds are now cheaper for large blocks, slow proposers get short turns, and controllers do less at a closing. Each was shown only in simulation or on one machine.
 Do they help at full size, or does a shorter wait fail honest turns on crowded machines? `siege`, `two_handovers` and `lockers` answer that while there is still time to take a change out.
+
+## The tenth cluster
+
+It ran 5cc50df, and took 83 core-hours. Every trade was saved, no check found a violation, and no read failed. Three machines had three dealers or more.
+
+| Workload | Median, ms | Worst p99, ms | Late, ms | Longest gap, ms | Settlement lag, ms | Most that a host took of a late load machine |
+|---|---|---|---|---|---|---|
+| [`two_handovers`](reports/many-machines/tenth-two-handovers.json) | 341 | 52,032 | 4,419 | 402 | 1,416 | 43% |
+| [`siege`](reports/many-machines/tenth-siege.json) | 886 | 3,888 | 326 | 1,327 | 1,692 | |
+| [`lockers`](reports/many-machines/tenth-lockers.json) | 880 | 5,682 | 1,103 | 2,968 | 3,989 | 50% |
+
+**The loop of the eighth cluster now ends.** When the lockers began, five of the next six heights took seven rounds or more, and the wait rose past 2 s. Half a minute later it was back under 0.5 s, with a median under 1 s in most seconds. So [the shorter turns](slow-rounds.md) stayed in.
+Those first ten seconds alone have a p99 of 4 to 5 s, so `lockers` would have missed without its late load machine too.
+
+**`two_handovers` measured one load machine, for the third time.** It had lost a third of its cores, fell behind during the notice, grew to 12 GB and never caught up. The other eleven were at most 0.56 s late at the closings, where the ninth cluster's were 1.5 s late.
+A load machine stands in for 3,333 controllers, and is half busy in calm, so it has no room for both a notice and a greedy neighbour.
+
+## The question of the eleventh cluster, written before it
+
+What does each workload give on the final code of this version? Do archives lower the number, and do the same 64 machines hold 40,000 trades a second behind twelve gateways?
+The controllers get 24 machines in place of 12, so that the figures are of the ledger and not of their stand-ins. The nodes' machines, the rates, the limits and the seeds stay as they were.
