@@ -121,7 +121,7 @@ class Share:
         if self.host == self.bucket:
             self.start_bucket()
         elif self.host != self.chief:
-            os.makedirs(f"{self.disk}/d/archive-{self.host}", exist_ok=True)
+            sh(f"install -D /dev/null {self.disk}/d/archive-{self.host}/sealed-archive")
             steps.boot(self.spawn, self.lab, self.cluster, self.host, f"{self.disk}/d", load(f"{self.work}/workload.json"))
 
     def start_bucket(self) -> None:
