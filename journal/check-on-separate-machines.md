@@ -45,6 +45,8 @@ These shared six cores, at load averages of 130 to 570.
 | `one_machine.py during`, at 200 trades a second | eb1716c | **Failed.** An erasure was late (below). 31,669 of 37,028 trades got receipts, a handover took over 100 s, saving resumed 14.5 s after a partition, and nodes took over 30 s to start after the blackout. Nothing was lost or forked. |
 | [rehearse.py](../tools/verification/rehearse.py) `apart-during`, beside that run | eb1716c | **Failed,** with all 42,999 saved and no violation. `sealed authority propose` said `unconfirmed` just after a closing block, which only two of the new dealers had yet confirmed. The script then called no more rounds. |
 | `one_machine.py between` | bad3946 | Passed, with all 34,184 saved. |
+| `rehearse.py apart-between` | About e946fbd | **Failed,** with no violation. Few blocks came from the slow disk on, nodes took up to 23 s to start after the blackout, and 28,871 of 39,967 got receipts. Saving resumed 14.5 s after a partition. We put that down to the cores, without tracing it. Folders had come to need a marker, so they took no drops. |
+| `rehearse.py apart-during` | 5649caf | **Failed,** with all 42,999 saved and no violation. The one-way partition fell outside a handover. |
 
 **P12 was missed in the first.** A dealer on the slow disk kept its keys for 7.3 s beside the closing block, against a limit of 5. That block was in its log for 7 s before the node announced the new committee, and the keys then went at once.
 So the erasure most likely waited for the block's sync, which is [bug 106](bugs/106-erasure-waits-for-the-closing-block.md).
