@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Turns and fallbacks](turns-and-fallbacks.md) left three misses: the scene `cpu` at 73% of its capacity, `TestOverload` at 77 to 81%, and too many attempts that ended as `unavailable`. **The third is cured. The first two still pass only in some runs** ([bug 232](bugs/232-the-start-of-an-overload-of-cpu.md)).
+[Turns and fallbacks](turns-and-fallbacks.md) left three misses: the scene `cpu` at 73% of its capacity, `TestOverload` at 77 to 81%, and too many attempts that ended as `unavailable`. **The third is cured. `cpu` has no slack, and `TestOverload` still fails** ([bug 232](bugs/232-the-start-of-an-overload-of-cpu.md)).
 
 Every figure is from one run, on cores that were set aside on a virtual machine whose load average was 40 to 800. `TestOverload` had its small form, of 16 dealers on one core.
 The cores' speed changed by a quarter from run to run, so trials were judged by a profile of the shared core as well as by receipts. One comparison on an idle machine gave nothing, because its script let the load start before the clients were warm.
@@ -67,3 +67,10 @@ These are all the whole runs, in order.
 | `cpu` | The first two changes | 82%: passes | |
 | `TestOverload`, with seven | All | **79%: fails** | 0.13% |
 | `twice-no-roster`, `dip`, `dip-no-roster`, on three or four cores | All | 107%, and all pass | |
+| `cpu` | All | 84%: passes | |
+| `fivefold` | All | 88%: passes | |
+| `TestOverload`, with seven | All | **77%: fails** | 0.16% |
+| `flood`, `slow`, `dead`, on three or four cores; `make test-overloads` | All | Pass | |
+
+`cpu` passed twice, but no change here was shown to help its first 10 s, and short trials before them had 68 and 86%. So it may well fail again.
+`TestOverload` is short in its first 20 s, when it checks tens of thousands of new tokens and each gateway takes in about 3,000 trades ahead of their receipts. Settlement was then up to 21 and 9 s behind, against 36 before.
