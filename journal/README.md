@@ -74,6 +74,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
 | [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: six faults, and what held. |
+| [archives-under-faults](archives-under-faults.md) | The five fault workloads with small volumes, and the time to read an old trade from S3. |
 | [check-of-version-2](check-of-version-2.md) | The whole promise check on version 2, its market, lying sources of pieces, and why a planted bug had become harmless. |
 | [check-on-separate-machines](check-on-separate-machines.md) | Version 2 under true losses of power, partitions, a lost archive and liars, on twelve VMs. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |

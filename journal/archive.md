@@ -88,7 +88,7 @@ The rest was run once each, on nine cores that others shared, with the machine's
 | A wiped dealer of four, beside a liar, after 1,001 volumes of one trade each in folders (`make measure-archive`) | It voted in 2.3, 1.7 and 1.9 s | 65 to 115 |
 | 16 dealers and one Versity Gateway: the first read of a trade in each of 100 dropped volumes of 64 trades, by the SDK | p50 101 ms, p99 355 ms. Of 2,571 puts, 3 repeated a sibling's | 250 |
 | `blackout` at 0.04, with 64 dealers, 80 nodes, ten operators, volumes of 512 and rounds of 30 s, before snapshots | Passed. 22,477 acknowledged columns were read from the archives, which held 9,814 bytes a trade | up to 630 |
-| `siege` at 0.01, likewise | **Failed:** 20,344 of 23,105 were saved. No promise of safety was broken. It took 40 ms of CPU for a trade, or eight cores, and the workload is meant for 16 free ones. The same build without archives failed too, with 19,636 saved when its load ended, at a load of 200 to 330. So this says nothing about archives, and the workload has yet to pass with them | 200 to 630 |
+| `siege` at 0.01, likewise | **Failed:** 20,344 of 23,105 were saved. No promise of safety was broken. It took 40 ms of CPU for a trade, or eight cores, and the workload is meant for 16 free ones. The same build without archives failed too, with 19,636 saved when its load ended, at a load of 200 to 330. So this says nothing about archives, and [later runs](archives-under-faults.md) tried again | 200 to 630 |
 
 ## What went wrong
 

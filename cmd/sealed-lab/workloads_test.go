@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"testing"
 
@@ -16,6 +17,10 @@ import (
 // -workloads checks safety at the real size of committee. The gain was not measured. It is off because each
 // cluster takes 16 cores and 30 GiB. `make test` turns it on. The journal has no entry on it; see docs/testing.md.
 var fullSize = flag.Bool("workloads", false, "play the fault workloads against 64 dealers and 64 standbys, which takes minutes")
+
+// -archives also puts packing, dropping and old reads under the faults. It is off because a second pass would not fit
+// in CI. Turn it on, with `make test-workloads ARGS=-archives`, after changing those. See journal/archives-under-faults.md.
+var archives = flag.Bool("archives", false, "with -workloads, have nodes move small volumes to archives")
 
 // What each cluster of 128 nodes is given, so that it has slack.
 const (
@@ -53,9 +58,15 @@ func play(t *testing.T, name, scale string) {
 	var log bytes.Buffer
 	run := exec.Command("sealed-lab", "run", "--workload", "../../workloads/"+name+".json", "--scale", scale,
 		"--dealers=64", "--nodes=128", "--safety-only", "--dir", filepath.Join(t.TempDir(), "run"))
+	if *archives {
+		run.Args = append(run.Args, "--archive", t.TempDir(), "--volume-trades=512", "--hot-volumes=2")
+	}
 	run.Stderr = &log
 	report, err := run.Output()
 	if t.Logf("\n%s", report); err != nil {
 		t.Errorf("%v\n%s", err, &log)
+	}
+	if *archives && !regexp.MustCompile(`(?m)^\s*archives\s`).Match(report) {
+		t.Error("no volume reached an archive")
 	}
 }

@@ -79,9 +79,11 @@ type trade struct {
 	body     history.Sum
 }
 
-func layOut(t *testing.T, nodes int) *rig {
+func layOut(t *testing.T, nodes int) *rig { return layOutWith(t, nodes, devnet.Archiving{}) }
+
+func layOutWith(t *testing.T, nodes int, archiving devnet.Archiving) *rig {
 	dir := filepath.Join(cmp.Or(*keep, t.TempDir()), t.Name())
-	c, err := devnet.Create(dir, devnet.Options{Dealers: *dealers, Nodes: nodes, Members: controllers})
+	c, err := devnet.Create(dir, devnet.Options{Dealers: *dealers, Nodes: nodes, Members: controllers, Archiving: archiving})
 	r := &rig{Cluster: c, t: t, size: quorum.Size(*dealers), saved: make(map[client.ID]trade)}
 	r.must(err)
 	c.Command = []string{filepath.Join(programs, "sealed-lab"), fmt.Sprint("--parent=", os.Getpid())}
@@ -96,8 +98,9 @@ func layOut(t *testing.T, nodes int) *rig {
 	return r
 }
 
-func start(t *testing.T, nodes int) *rig {
-	r := layOut(t, nodes)
+func start(t *testing.T, nodes int) *rig { return layOut(t, nodes).up() }
+
+func (r *rig) up() *rig {
 	r.must(fault.Prepare(r.Cluster, r.Processes, false))
 	r.must(r.Up(r.within(patience)))
 	return r

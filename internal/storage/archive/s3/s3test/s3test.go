@@ -61,7 +61,8 @@ func Start(t testing.TB) *Server {
 		"create-user", "--access", nodesKey, "--secret", secret, "--role", "user")
 	admin.Stderr = t.Output()
 	s.check(admin.Run())
-	keys := fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", nodesKey, secret)
+	const profile = "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
+	keys := fmt.Sprintf(profile+profile, "default", nodesKey, secret, "owner", ownerKey, secret)
 	s.check(os.WriteFile(filepath.Join(s.dir, "credentials"), []byte(keys), 0o600))
 
 	s.Owner, s.Nodes = s.client(ownerKey), s.client(nodesKey)
@@ -129,7 +130,10 @@ func (s *Server) URL(prefix string) string {
 	return fmt.Sprintf("%s%s/%s?endpoint=http://%s&credentials=%s", s3.Scheme, Bucket, prefix, s.address, filepath.Join(s.dir, "credentials"))
 }
 
-// Open opens that place.
+// OwnerURL is URL with the owner's key, which laying out a cluster needs, since it sets the bucket up.
+func (s *Server) OwnerURL(prefix string) string { return s.URL(prefix) + "&profile=owner" }
+
+// Open opens the place that URL returns.
 func (s *Server) Open(prefix string) *s3.Bucket {
 	b, err := s3.Open(s.URL(prefix))
 	s.check(err)
