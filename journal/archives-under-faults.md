@@ -25,9 +25,12 @@ To try that explanation, each was played once more when the other cluster had go
 In the failed `handover`, almost nothing was saved for 15 s after the second closing, while nodes read volumes back and dropped them, and one height took eight rounds.
 A trial spreads that work over 3 s, and the default over five minutes. The run also had shorter stalls before any drop.
 
+**A stall that archives do not cause.** In both runs of `handover` at 64 dealers, saving stopped while the first handover's winners posted keys, before any liar or drop. The second had no block for 8.7 s, though its report gave that handover a pause of 288 ms.
+The first 40 s were then played without archives, at a636a79a and a load of about 55, and stalled at the same point: 21 trades a second were saved from 25 to 30 s. The cause was not traced. It may be that 80 nodes share eleven cores.
+
 **What these runs do not show.**
 
-- Waits were not judged. `complaint_storm` was over its limit of 1 s, and `siege` and `handover` at 64 dealers over their 2 s. The last had a gap of 8.7 s between blocks in its first minute, before any liar or drop. Its cause was not traced.
+- Waits were not judged. `complaint_storm` was over its limit of 1 s, and `siege` and `handover` at 64 dealers over their 2 s.
 - A node keeps this epoch and the last, so nothing is dropped before a second handover. Of the workloads as written, only `handover` drops. The others only pack and put.
 - None had 128 nodes. `make test-workloads ARGS=-archives` passes the same flags at that size, and has not been run.
 
