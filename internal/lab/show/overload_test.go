@@ -68,8 +68,11 @@ func overload(t *testing.T) {
 	}
 	best := max(holds, float64(flood.BestWindowSavedPerS))
 	t.Logf("offered %.0f a second, it saved %.0f, or %.0f%% of its best; in each 10 s: %.0f", 5*holds, total/offer, 100*total/offer/best, tens)
-	if total/offer < 0.8*best || slices.Min(tens) < 0.5*best {
-		t.Error("want 80% of the best over the whole offer, and half of it in every 10 s")
+	if total/offer < 0.8*best {
+		t.Error("want 80% of the best over the whole offer")
+	}
+	if slices.Min(tens) < 0.5*best {
+		t.Error("want half of the best in every 10 s")
 	}
 	if rss := flood.PeakRSSMB; rss.Gateway > 1024 || rss.Dealer > 1024 || rss.Standby > 300 {
 		t.Error("want gateways and dealers under 1 GB, and standbys under 300 MB")
