@@ -46,8 +46,16 @@ func TestANodeThatLosesItsPoolGivesUpItsGaps(t *testing.T) {
 	if err := history.PutManifest(offer.Certificate.Batch, offer.Manifest); err != nil {
 		t.Fatal(err)
 	}
-	if err := n.backfill.fill(store.Gap{Batch: offer.Certificate.Batch}); code.Of(err) != code.Unavailable {
+	bf, gap := n.backfill, store.Gap{Batch: offer.Certificate.Batch}
+	if err := bf.fill(gap); err != nil {
+		t.Errorf("it still wants a column: %v", err)
+	}
+	// The decree may also come just after it has looked at its seat.
+	if err := bf.fetchColumn(gap, offer.Manifest, bf.awaitRepairer(gap.Batch, bf.now().repairers(gap.Batch))); code.Of(err) != code.Unavailable {
 		t.Errorf("through its pool: %v", err)
+	}
+	if _, held := history.Has(gap.Batch); held {
+		t.Error("it counts the column as held")
 	}
 }
 
