@@ -99,3 +99,22 @@ A node already checks and rebuilds what it fetches on half of its cores, and rek
 | A limit in bytes a second | Not built. Any figure is too low for a wiped node on a fast link or too high for a slow one, and the asker's window already shrinks when replies queue |
 
 With the bound, the promise check's scenes `wipe-a-third`, `wipe-a-third-in-handover`, `wipes-in-a-row` and `winner-cut-off` held, in one run at 16 dealers and 100 trades a second. Its history was only two minutes long, so it says little about a long return.
+
+## At 653d9eb
+
+**The pause meets its 300 ms. The p99 still misses its margin of 500 ms, by 0.5 to 1.4 s.**
+
+These are three alternating pairs on a virtual AMD EPYC of 32 CPUs that ran nothing else. It is not the machine of the pair at 8104c29, and is slower without handovers too, so those figures do not compare with these.
+The command was `sealed-lab run --scale 0.05 --nodes 128 --real-clients --no-taps`. To save time, `two_handovers` was cut from 80 s to 66, with its second handover called at 46 s.
+
+| Pair | Worst p99 without handovers, ms | With them | Median without, and with | Pauses | Longest gap | `stale_epoch` |
+|---|---|---|---|---|---|---|
+| 1 | 1,059 | 2,916 | 394, 625 | 207, 271 | 771 | 856 |
+| 2 | 908 | 2,382 | 304, 573 | 231, 171 | 543 | 589 |
+| 3 | 732 | 1,734 | 308, 572 | 192, 169 | 388 | 588 |
+
+The runs with handovers saved every trade, with no violation. For the others, the script that printed the report failed before those two fields.
+
+The worst second was in the second handover's Keying each time, with a p99 of 1.9 to 3.3 s. The closings gave 1.3 to 2.1 s. The machine was 84 to 87% busy with a run queue of about 270, so the rest is probably the CPU that nodes and controllers share. No lower rate was tried.
+
+**The median did not come back between the handovers.** It stayed near 750 ms for those 10 s, against 300 before. In the shorter runs the beat stayed at 400 ms after the closing while controllers were still learning the committee, so this may be the price of keeping it. How long it lasts was not measured.
