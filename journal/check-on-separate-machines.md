@@ -64,3 +64,40 @@ The judge crashed on the evidence of both failed runs. It now fails them instead
 - **`apart-between`: the unsynced write survived vm-0's first loss of power,** so that fault counts only as a kill. We do not know why. The script syncs each disk once the lab's own faults are over, 8 s earlier, and that may still have been running. It now logs when that ends.
 
 The evidence of `apart-between` was 29 GB and filled the checker's disk. It was gathered again eight minutes later, from the same ledger at rest, with no fault played again. Two fifths of it were spare columns.
+
+### On VMs, after the last change (653d9eb)
+
+The seeds, workloads, timetables and sizes of the VMs were unchanged. The checker kept the evidence in memory, with swap. These runs took 26 core-hours.
+
+**Neither broke a promise. `apart-between` passed, and `apart-during` failed one criterion:** the bucket again lacked some of its lost files, 7 of 260, when the ledger came to rest, 98 s after the bucket's return. Nothing was changed to cure that.
+
+| | `apart-during` | `apart-between` |
+|---|---|---|
+| Reports | [Lab](reports/verification/vms/653d9eb/during.json), [cross-check](reports/verification/vms/653d9eb/during.crosscheck.json) | [Lab](reports/verification/vms/653d9eb/between.json), [cross-check](reports/verification/vms/653d9eb/between.crosscheck.json) |
+| Honest trades, all saved, each at one position and rebuilt after the faults (P3, P5, P16, P17, P41) | 214,884 | 200,190 |
+| Seals verified, and receipts verified offline (P1) | 1,633 and 746 | 1,708 and 746 |
+| Acks found on the disks as a restart found them (P2) | 401,561 | 521,170 |
+| Acks found in archives, counted once for each life of their node (P55) | 631,037 | 172,892 |
+| Honest nodes, all with one order, and those of them audited (P4, P37) | 110 and 6 | 110 and 8 |
+| The lab's reads, all answered and right, beside four lying gateways (P6, P7, P15, P56) | 21,125 | 19,605 |
+| Strangers refused (P8) | 438, and one told `unconfirmed` | 383 |
+| A grant held only in its range and time, and one signature decreed nothing (P8, P24, P40) | Yes | Yes |
+| Stored shares, all valid (P9) | 420,229 | 967,975 |
+| Trades attacked with 21 dealers of each committee, and none opened (P10) | 1,001 | 786 |
+| Disks and traffic searched, with no secret or member found (P10, P11) | 8.9 and 1.0 GB | 26.8 and 1.0 GB |
+| Slowest erasure of keys, and of key shares by either judge (P12) | 0.5 and 11.7 s | 0.5 and 10.4 s |
+| Handovers, all finished, and the slowest (P13) | 6, and 34 s | 2, and 14 s |
+| Saving resumed after the two partitions, and after the blackout (P18) | 1.7, 1.8 and 4 s | 1.0, 2.2 and 6 s |
+| Crashes, false alarms and honest nodes locked out (P19, P29) | None | None |
+| The lost archive was whole again after (P55) | 126 s | 53 s |
+| Median wait, and slowest trade | 0.56 and 18.9 s | 0.32 and 14.2 s |
+| Every fault took effect, and every unsynced write of ours vanished | Yes | Yes |
+
+We also read the logs of the seven nodes with wiped or old folders. Each said `caught up` before `voting` (B16). The syncs after the lab's faults took at most 2 s, which does not support our guess at why an unsynced write once survived.
+
+## Not checked here
+
+- Deals, the office, the agent, anchors, rosters, the consortium's decrees, upgrades and overload. [The promise check](../promise-check/README.md) has most of those, on one machine.
+- Full disks, wrong clocks and reading from 22 dealers, which `one_machine.py` has. Flipped bits and stolen keys.
+- The peak rate, 600 nodes, and a client for each controller. A pool shared a VM, so standbys fetched mostly from their own machine.
+- A lost disk that takes the node's key with it, more than one lost archive, and a bucket that loses only its latest writes.
