@@ -73,6 +73,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [ci](ci.md) | Which tests can share a machine, and where the suite's time goes. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
+| [check-of-653d9eb](check-of-653d9eb.md) | All 57 scenes at 16 and at 64 dealers: three missed limits of time, and cuts that leaked. |
 | [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: six faults, and what held. |
 | [archives-under-faults](archives-under-faults.md) | The five fault workloads with small volumes, and the time to read an old trade from S3. |
 | [check-of-version-2](check-of-version-2.md) | The whole promise check on version 2, its market, lying sources of pieces, and why a planted bug had become harmless. |

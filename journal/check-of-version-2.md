@@ -53,7 +53,7 @@ Nothing was changed for `make test-one-machine`. [Its last failure](bugs/178-an-
 
 **At 8104c29 `make test-one-machine` failed,** in one run on an idle machine, and was not repeated. All 23,954 trades were saved, and no erasure was late. But P12 lacked evidence: two dealers' keys of epoch 3 "were never seen".
 The one that it names had a slow disk, missed that handover, and then passed through the whole epoch in 50 ms without voting. So it probably never held such keys. `check/erasure.go` expects keys at every seat that is not `Keyless`, and under escrow none is.
-The check should ask whether the seat's offer was ordered. That was not changed. Nine of the ten outside scripts were run again at that commit, and exit with 0.
+The check should ask whether the seat's offer was ordered, and [now does](check-of-653d9eb.md#faults-of-the-check-itself). Nine of the ten outside scripts were run again at that commit, and exit with 0.
 
 ## Lying and slow sources
 
