@@ -103,7 +103,7 @@ Without IFMA a share's curve arithmetic is about 3,100 field multiplications, of
 
 ## What 200,000 a second would take
 
-All of this is arithmetic from the grid's figures, and nothing has run above 33,000.
+All of this is arithmetic from the grid's figures, and nothing has run above 43,000.
 
 | Part | At 200,000 | So |
 |---|---|---|

@@ -1,6 +1,59 @@
 # The whole cluster on one machine
 
-The latest figure is 4,400 trades a second on an EPYC, [about 1.2 times that of 8315baf](#against-8315baf). [A second pass over the CPU](#after-the-second-pass) did not raise it. The later sections describe the first tuning and [an earlier comparison](#against-55a26c1).
+The latest figure is 4,800 trades a second on one EPYC, which a second such machine narrowly missed. The later sections describe earlier comparisons and the first tuning.
+
+## At 653d9eb7
+
+**The aim of 1.75 times the rate of 8315baf is missed: we reached 1.3 to 1.5.** Neither machine had AVX-512 IFMA, so the aim of 2.5 times with it was not tested.
+
+| Trades a second | Held in three runs of three | Above that |
+|---|---|---|
+| 653d9eb7, first machine | **4,800** | Missed 5,200 by 56 ms |
+| 8315baf, first machine | 3,200 | Held 3,600 twice, and then missed it by 38 ms |
+| 653d9eb7, second machine | No lower rate was tried | Missed 4,800 three times: by 18 and 100 ms, and once on a busy host |
+| 653d9eb7 with `--real-clients`, second machine | 1,600 | Missed 2,000 on a busy host |
+| ce65ee4, the baseline, second machine | 1,200 | Missed 1,400 and 1,600 on a busy host |
+
+By the rule of three in three the ratios are 1.5 to 8315baf, and 4 to the baseline across machines. Both flatter us. 8315baf held 3,600 in both earlier series, and the baseline has held 1,400 on a quiet host. **Against those rates the ratios are 1.33 and 3.4.**
+
+    make build
+    tools/held.py runs 4800 400 --no-taps    # one run; repeat it by turns with the other build
+
+The method and the kind of machine are [those below](#against-8315baf). Runs 1 to 11 and 12 to 23 each had a fresh machine, which first had to lose under 4% to its host in a test of 10 s. Both passed, and none was discarded.
+These are all the runs, in order. Run 12, of the baseline, saved 63,607 of 104,976 trades and reported one violation, whose text the script did not keep. In every other run every trade was saved and settled, no read failed, and no check found a violation.
+
+| Run | Commit | Offered a second | p50, ms | Worst p99, ms | Settlement lag, ms | CPU a trade, µs: dealers | Gateways | Clients | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 8315baf | 4,000 | 1,890 | 20,052 | 31,569 | 4,410 | 560 | 2,686 | 1.4 |
+| 2 | 653d9eb7 | 4,800 | 542 | **905** | 622 | 3,104 | 410 | 1,920 | 0.1 |
+| 3 | 8315baf | 3,600 | 517 | **842** | 481 | 4,074 | 460 | 2,476 | 0.1 |
+| 4 | 653d9eb7 | 5,200 | 550 | 1,056 | 743 | 3,078 | 385 | 1,815 | 0.0 |
+| 5 | 8315baf | 3,600 | 508 | **791** | 455 | 4,048 | 440 | 2,417 | 0.0 |
+| 6 | 653d9eb7 | 4,800 | 498 | **777** | 520 | 3,065 | 378 | 1,813 | 0.0 |
+| 7 | 8315baf | 3,600 | 496 | 1,038 | 500 | 4,039 | 430 | 2,353 | 0.0 |
+| 8 | 653d9eb7 | 4,800 | 522 | **971** | 607 | 3,083 | 387 | 1,872 | 0.1 |
+| 9 | 8315baf | 3,200 | 372 | **783** | 449 | 4,771 | 470 | 2,400 | 0.1 |
+| 10 | 8315baf | 3,200 | 335 | **830** | 447 | 4,890 | 464 | 2,341 | 0.0 |
+| 11 | 8315baf | 3,200 | 366 | **907** | 432 | 4,767 | 470 | 2,375 | 0.0 |
+| 12 | ce65ee4 | 1,600 | 55,864 | endless | endless | 25,147 | 2,861 | 3,865 | 26.5 |
+| 13 | 653d9eb7 | 4,800 | 7,860 | 12,180 | 1,957 | 3,585 | 465 | 2,124 | 7.5 |
+| 14 | 653d9eb7, `--real-clients` | 2,000 | 906 | 4,146 | 979 | 6,533 | 1,406 | 5,691 | 3.9 |
+| 15 | ce65ee4 | 1,400 | 399 | 1,654 | 1,152 | 14,412 | 1,185 | 2,583 | 4.1 |
+| 16 | 653d9eb7 | 4,800 | 510 | 1,018 | 483 | 2,973 | 376 | 1,771 | 0.0 |
+| 17 | 653d9eb7, `--real-clients` | 1,600 | 314 | **703** | 275 | 8,305 | 1,620 | 5,080 | 0.0 |
+| 18 | ce65ee4 | 1,200 | 242 | **393** | 180 | 14,999 | 1,293 | 2,391 | 0.0 |
+| 19 | 653d9eb7 | 4,800 | 518 | 1,100 | 468 | 3,058 | 376 | 1,843 | 0.0 |
+| 20 | 653d9eb7, `--real-clients` | 1,600 | 313 | **721** | 248 | 8,285 | 1,626 | 5,088 | 0.0 |
+| 21 | ce65ee4 | 1,200 | 255 | **444** | 232 | 15,331 | 1,320 | 2,496 | 0.2 |
+| 22 | 653d9eb7, `--real-clients` | 1,600 | 355 | **846** | 356 | 8,851 | 1,679 | 5,273 | 0.1 |
+| 23 | ce65ee4 | 1,200 | 250 | **430** | 190 | 15,179 | 1,314 | 2,461 | 0.1 |
+
+**The step from 4,400 is no proven gain.** 4,800 held in three of five runs on a quiet host, and c2dc0eaf held it in two of three. A trade took 5.1 to 5.4 ms there, against 5.3 ms for fe61b9d1. So the limit is where it was, at about 4,800.
+
+**The roofline does not allow much more.** 1.75 times 3,600 leaves 5.1 ms a trade with no core idle. Without IFMA the dealers' curve arithmetic and the split take about 3.2 ms of that, and runs begin to miss when the machine is about 80% busy.
+The second pass has [each role's floor](cpu-a-trade.md#the-roofline-and-what-was-reached), [the profiles](cpu-a-trade.md#where-it-goes), and [what 200,000 a second would take](cpu-a-trade.md#what-200000-a-second-would-take). [Standbys](standby-cpu.md#why-the-floor-is-out-of-reach) have no part in these runs.
+
+**Real clients hold a rate for the first time in these series.** They cost 5.1 to 5.3 ms a trade, and the gateways 1.6 ms. The dealers' 8.3 ms is mostly the fixed cost of small batches and blocks. Whether 2,000 holds on a quiet host is open.
 
 ## Against 8315baf
 
