@@ -31,7 +31,7 @@ This had a price: each checkpoint added one table to the index, however few its 
 
 ## A thousand handovers
 
-[The figures](../docs/performance.md#a-thousand-handovers) are of `make test-flat`. We found no leak in a node: two fine heap profiles, 154 handovers apart, differed by 7 KB. Its heap rises at first, while the store's cache and the cache of decoded keys fill.
+[The figures](#a-thousand-handovers) are of `make test-flat`. We found no leak in a node: two fine heap profiles, 154 handovers apart, differed by 7 KB. Its heap rises at first, while the store's cache and the cache of decoded keys fill.
 
 Before members and gateways were bounded (ec68013), the same test showed both growing. From 250 to 750 handovers the member's checkpoint went from 387 KB to 1,159 KB, its heap from 4.9 to 6.3 MB, and the gateway's from 7.9 to 9.1 MB.
 
@@ -70,3 +70,24 @@ and reads them all at a start. This is not measured, and `make test-flat` is too
 The first run failed while other work saturated the disk: eight clusters took over a minute for their first block. The second, in memory, failed in the four trials of `TestABitInEveryFile` that run under load.
 The store was not the cause. The test wanted every standby level with a busy ledger at one instant, and since aa192cd standbys [follow in steps of a second](../docs/spec/fetching.md). They were up to five trades behind.
 Under load a standby must now hold every trade that was confirmed a second earlier. Dealers must still be level, and so must standbys once the load stops, as it does at the end of each trial.
+
+## A thousand handovers
+
+These figures are of version 1. From `make test-flat`: five nodes for four seats and a gateway, with a trade saved and read in each handover. Heaps are live bytes, at rest. The first 250 handovers fill the caches, and the test allows a tenth more after that.
+
+| Handovers | 250 | 500 | 750 | 1,000 |
+|---|---|---|---|---|
+| A node's files, history aside | 17 | 17 | 17 | 17 |
+| A node's goroutines | 89 | 89 | 90 | 89 |
+| A node's heap, KB | 7,763 | 7,773 | 7,806 | 7,851 |
+| A node's open files | 22 | 22 | 22 | 22 |
+| A node's open files and sockets | 57 | 57 | 57 | 57 |
+| A node's reading at a restart, KB | 402 | 569 | 671 | 316 |
+| A node's restart | 15 ms | 11 ms | 15 ms | 12 ms |
+| A gateway's heap, KB | 6,722 | 6,837 | 6,932 | 7,037 |
+| A gateway's open files and sockets | 29 | 29 | 29 | 29 |
+| A member's checkpoint, bytes | 2,996 | 2,996 | 2,996 | 2,996 |
+| A member's heap, KB | 3,883 | 3,959 | 4,010 | 4,017 |
+
+The nodes' files were in memory for this run, so a restart from a disk takes longer. The reading at a restart rises and falls with the store's checkpoints and compactions, and the test allows it 256 KB more than a tenth.
+The gateway's row is from before [bug 68](bugs/68-gateway-heap.md) was fixed. Its heap now stays between 6,680 and 6,890 KB from handover 250 to 1,000. On a busy ledger [the index grows with the trades](../docs/spec/storage.md#the-index), which this run is too quiet to show.

@@ -188,3 +188,44 @@ A load machine stands in for 3,333 controllers, and is half busy in calm, so it 
 
 What does each workload give on the final code of this version? Do archives lower the number, and do the same 64 machines hold 40,000 trades a second behind twelve gateways?
 The controllers get 24 machines in place of 12, so that the figures are of the ledger and not of their stand-ins. The nodes' machines, the rates, the limits and the seeds stay as they were.
+
+## The eleventh cluster
+
+It ran 653d9eb, and took 351 core-hours, of which about 60 were wasted idle before the first run. Of 108 machines, the seven that lost most to their hosts were given back unused, and the next six large ones after the first run.
+Every trade was saved, no check found a violation, and no read failed. These are all its runs, in order. In each but `burst`, some node's machine lost 43 to 60% of its CPU in its busiest window.
+
+| Workload | Median, ms | Worst p99, ms | Slowest, ms | Late, ms | Longest gap, ms | Settlement lag, ms |
+|---|---|---|---|---|---|---|
+| [`peak` at 40,000 a second, twelve gateways](reports/many-machines/eleventh-forty-thousand.json) | 2,547 | 40,136 | 50,750 | 13,632 | 998 | 2,284 |
+| [`peak`](reports/many-machines/eleventh-peak.json) | 291 | 755 | 1,848 | 16 | 172 | 679 |
+| [`siege`](reports/many-machines/eleventh-siege.json) | 905 | 3,863 | 11,110 | 17 | 894 | 2,762 |
+| [`two_handovers`](reports/many-machines/eleventh-two-handovers.json) | 427 | 1,764 | 2,912 | 17 | 522 | 1,400 |
+| [`peak` with archives](reports/many-machines/eleventh-peak-archives.json) | 490 | 1,355 | 2,468 | 9 | 323 | 1,315 |
+| [`dead_third`](reports/many-machines/eleventh-dead-third.json) | 2,694 | 37,201 | 44,405 | 77 | 1,545 | 4,270 |
+| [`lockers`](reports/many-machines/eleventh-lockers.json) | 769 | 3,111 | 4,267 | 6 | 1,459 | 3,341 |
+| [`complaint_storm`](reports/many-machines/eleventh-complaint-storm.json) | 409 | 1,831 | 3,024 | 20 | 322 | 1,683 |
+| [`slow_dealer`](reports/many-machines/eleventh-slow-dealer.json) | 352 | 949 | 1,441 | 5 | 358 | 1,150 |
+| [`burst`](reports/many-machines/eleventh-burst.json) | 1,259 | 4,061 | 8,552 | 401 | 330 | 1,940 |
+| [`twice_peak`](reports/many-machines/eleventh-twice-peak.json) | 1,133 | 4,725 | 10,235 | 84 | 483 | 35,863 |
+| [`peak` again](reports/many-machines/eleventh-peak-2.json) | 310 | 1,787 | 3,244 | 45 | 190 | 841 |
+
+**`peak` met 1 s once of twice.** The second run's tail is seconds 4 to 16, when three load machines lost half of their cores and ran up to 2.1 s late. After second 20, the worst single second had a p99 of 1.04 s.
+`complaint_storm` and `two_handovers` had such a spell too, but later seconds were over 1 s as well.
+
+**Twice the peak no longer dips.** During that minute it saved 39,219 a second, and 35,127 in the worst 10 s, which is 84% of its best. The p99 was under 1 s within ten seconds of the end.
+Settlement fell 36 s behind, and caught up 40 s after the overload. Gateways make reads yield to trades, which is the likely cause.
+
+**Twelve gateways did worse than six.** They saved 35,400 a second, with a median of 2.5 s. That run had the six worst large machines as well, so it does not show that more gateways hurt. The aim of 40,000 within 1 s is missed on both.
+
+**Archives lower the number.** Ten operators had volumes of 262,144 trades, a quarter of the default, so that five would be packed in the run. Each machine had its own folder for each operator, on its nodes' disk, so nearly every node wrote its own copy, as it would not to a shared bucket.
+Standbys took 3.6 ms a trade, against 1.6, and the median rose from about 330 to 600 ms once the first volume was due. No volume was old enough to drop. The packing was not profiled.
+
+**`dead_third` follows the slowest of the 43.** It saved 17,700 a second. The slowest dealer that was looked at sat alone on a machine that lost two of its four cores. That is worse than the seventh cluster's 19 s, and the two cannot be compared.
+
+**`siege` is worst around its handover,** at 4 s. Before second 90, single seconds had a p99 of up to 2.5 s.
+
+**A handover leaves the ledger slower for a while.** Ordering paused for 107 and 58 ms, but the median stayed above 0.5 s from the first closing to the end, against 0.33 before. [One machine](notice.md) shows the same. It was not traced.
+
+**`burst` got worse:** its three bursts had a p99 of 1.9, 3.4 and 4.1 s, and 3,520 attempts were refused as `overloaded`. The seventh cluster's slowest trade took 3.1 s. The rules for refusals and detours changed in between, and are the first suspects.
+
+**`lockers` missed with no late load machine.** The lab does not record the longest row of liars. The longest gap between blocks, 1.5 s, bounds what one cost.
