@@ -37,7 +37,8 @@ func AsFallback(ctx context.Context) context.Context {
 	return context.WithValue(ctx, fallbackKey{}, true)
 }
 
-func isFallback(ctx context.Context) bool { return ctx.Value(fallbackKey{}) != nil }
+// IsFallback reports whether a context has come from AsFallback.
+func IsFallback(ctx context.Context) bool { return ctx.Value(fallbackKey{}) != nil }
 
 // DelayFallbacks has each fallback wait for its handshake until it is as old as wait says. A member
 // whose own gateway answers meanwhile hangs up, and has cost no handshake and no second copy of its call.

@@ -87,7 +87,7 @@ func (t *transport) acquire(ctx context.Context) (*link, error) {
 		// Unless it is a fallback, the dial outlives this call, so that a slow handshake need not be begun again by the next.
 		dialling, cancel := context.WithCancel(context.Background())
 		i = len(t.links)
-		t.links = append(t.links, &link{cancel: cancel, fallback: isFallback(ctx), opened: make(chan struct{})})
+		t.links = append(t.links, &link{cancel: cancel, fallback: IsFallback(ctx), opened: make(chan struct{})})
 		go t.open(dialling, t.links[i])
 	}
 	l := t.links[i]

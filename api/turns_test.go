@@ -131,3 +131,27 @@ func TestALargeBacklogKeepsItsTurnThoughItsSocketRunsDryForAMoment(t *testing.T)
 		}
 	})
 }
+
+func TestAnExemptConnectionWaitsForNoTurnUntilItTrades(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		exempt := func(_ context.Context, call Call, _ func(context.Context) error) error {
+			call.ExemptFromTurns()
+			return nil
+		}
+		server := NewServer(sign.NewKey(), fixedStatus{}, exempt, slog.New(slog.DiscardHandler))
+		c := arrive(server.Connections, 1)
+		c.Conn = lull{c.Conn}
+		waits := func(procedure string) bool {
+			before := c.turnEnds.Load()
+			c.Read(make([]byte, 100))
+			server.pass(t.Context(), Call{Procedure: procedure, conn: c}, nil)
+			return c.turnEnds.Load() != before
+		}
+		if !waits(GatewayServiceBlocksProcedure) || waits(GatewayServiceReadProcedure) || !waits(GatewayServiceSubmitProcedure) {
+			t.Error("the first call and the trade must wait for their turns, and the read must not")
+		}
+		if !waits(GatewayServiceTipProcedure) {
+			t.Error("a connection that trades stayed exempt")
+		}
+	})
+}

@@ -190,6 +190,43 @@ func TestASilentGatewayCostsItsControllersAQuarterOfASecond(t *testing.T) {
 	}
 }
 
+func TestADeadGatewaysControllersHaveEachTradeDealtOnce(t *testing.T) {
+	const trades = 50
+	var dealt atomic.Int64
+	controller(t, trades, 5*time.Second, func(gateway int, _ int64) (time.Duration, error) {
+		if gateway == 0 {
+			return 0, code.Unavailable
+		}
+		dealt.Add(1)
+		return usual, nil
+	})
+	if dealt.Load() != trades {
+		t.Errorf("%d trades were dealt %d times", trades, dealt.Load())
+	}
+}
+
+func TestProbesOfASilentGatewayNeitherHoldATradeNorMoveTheController(t *testing.T) {
+	for _, others := range []time.Duration{usual, 1200 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			l, m := bareMember()
+			l.gateways = []*gateway{{rank: 0}, {rank: 1}}
+			l.usual[saving].estimate.Store(int64(others))
+			if others > usual { // hedges then get no token back
+				l.NeverMoveOn()
+			}
+			for range 20 {
+				err := saveAt(t.Context(), m.WithTimeout(6*time.Second), func(g *gateway) (time.Duration, error) {
+					return []time.Duration{time.Hour, others}[g.rank], nil
+				})
+				if err != nil || l.affinity.origin != 0 {
+					t.Fatalf("beside a gateway that takes %v, the controller keeps to gateway %d, and a trade ended with %v", others, l.affinity.origin, err)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		})
+	}
+}
+
 func TestCallsOfAllDutiesGoOnToTheSameFurtherGateway(t *testing.T) {
 	l, m := bareMember()
 	for i := range 6 {

@@ -37,17 +37,17 @@ type congestion struct {
 	inFlight int64       // the bytes of the entries that are being fetched
 	queue    []*transfer // the entries that wait for room, by position
 	dividing bool        // an entry is being fetched in parts
+	rotation rotation
 
 	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
 	heard   meter         // of the bytes from all gateways
 	served  time.Time     // when an answer was last verified
 	took    time.Duration // by that answer
-	turn    int           // among the gateways
 	reset   chan struct{} // closed and replaced when the window is found to be far too large
 }
 
 func newCongestion() *congestion {
-	return &congestion{window: firstWindow, reset: make(chan struct{})}
+	return &congestion{window: firstWindow, reset: make(chan struct{}), rotation: rotation{latest: make(map[*gateway]entryTime)}}
 }
 
 // A transfer is the fetching of one page of blocks, or of some of one entry's trades.
@@ -81,6 +81,13 @@ func (t *transfer) part() *transfer {
 	return &transfer{link: t.link, position: partsPlace, since: t.since}
 }
 
+// fitsWhole reports whether an entry would be fetched undivided if it were admitted now.
+func (t *transfer) fitsWhole() bool {
+	t.link.mu.Lock()
+	defer t.link.mu.Unlock()
+	return t.bytes <= maxEntryWindows*t.link.window
+}
+
 type transferKey struct{}
 
 // errReset ends a race that is to be run again in a smaller window.
@@ -110,10 +117,12 @@ func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Con
 	defer abort(nil)
 	go func() { abort(t.watch(racing, m, reset)) }()
 
-	err := race(racing, t.inTurn(m).WithTimeout(0))
+	inTurn, served := t.inTurn(m)
+	err := race(racing, inTurn.WithTimeout(0))
 	excuse, excused := errors.AsType[*code.Error](err)
 	switch cause := context.Cause(racing); {
 	case err == nil:
+		served()
 		t.link.measure(t)
 	case ctx.Err() != nil || !errors.Is(err, context.Canceled):
 	case cause == errReset:
@@ -122,22 +131,6 @@ func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Con
 		return fmt.Errorf("%w (%w)", excuse, cause)
 	}
 	return err
-}
-
-// inTurn sends each entry to the next gateway in good standing while answers are slow. Either the link
-// is slow, and that costs nothing, or a gateway drips, and an honest one's answer outweighs many of its.
-func (t *transfer) inTurn(m *Member) *Member {
-	c, all := t.link, m.ledger.inUse()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := 0; i < len(all) && t.position > 0 && c.took > m.ledger.options.Patience; i++ {
-		c.turn++
-		g := all[c.turn%len(all)]
-		if time.Since(g.health[settling].get().shunned) > minStay {
-			return m.via(g)
-		}
-	}
-	return m
 }
 
 // hold returns how long a transfer's first attempt should have before a hedge shares the link with it. That is zero unless
@@ -281,6 +274,14 @@ func (c *congestion) measurePart(bytes int, took time.Duration) {
 	if took-c.latency <= targetDelay/maxGain {
 		c.window += maxGainOverLatency * int64(bytes)
 	}
+}
+
+// partsInterval returns the interval for a transfer of a manifest's parts, given the usual one. A transfer asks for more
+// pieces at once only if several come within an interval, so that must outlast the latency. It is bounded as a hedge's wait is.
+func (c *congestion) partsInterval(usual time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return min(max(usual, 2*c.latency), maxHedgeDelay*usual)
 }
 
 // pageBytes returns how much a page of blocks should hold.

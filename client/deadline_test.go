@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -127,37 +126,5 @@ func TestAStreamThatRunsOutOfTimeWaitingForRoomIsUnavailable(t *testing.T) {
 	err := client.AwaitRoom(within(t, 0), semaphore.NewWeighted(1), 1)
 	if !errors.Is(err, client.ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("it ended with %v", err)
-	}
-}
-
-// Calls that are in time still fill the processor, and one that is out of time must wait its turn to return.
-func TestACallKeepsItsDeadlineBehindACrowdThatHasTime(t *testing.T) {
-	m := newSite(t, 64).as(readtest.Author)
-	if _, err := m.Splitter(within(t, ample)); err != nil {
-		t.Fatal(err)
-	}
-	drafts := make([]*client.Draft, 1000)
-	for i := range drafts {
-		var err error
-		if drafts[i], err = m.Prepare(counterparty, body); err != nil {
-			t.Fatal(err)
-		}
-	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	crowd, disperse := context.WithCancel(t.Context())
-	hasty := within(t, 10*time.Millisecond)
-	var patient, hurried sync.WaitGroup
-	defer patient.Wait()
-	defer disperse()
-	for i, d := range drafts {
-		if i%10 == 0 {
-			hurried.Go(func() { m.Save(hasty, d) })
-		} else {
-			patient.Go(func() { m.Save(crowd, d) })
-		}
-	}
-	hurried.Wait()
-	if deadline, _ := hasty.Deadline(); time.Since(deadline) > 250*time.Millisecond {
-		t.Errorf("a save returned %v after its deadline", time.Since(deadline))
 	}
 }

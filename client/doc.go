@@ -42,7 +42,8 @@
 //     commitments) ‖ path, where the path leads from their node of the manifest's tree to its root.
 //   - Entries are fetched in order, as far as the window has room. One of over two windows is read trade by trade.
 //   - After an answer that took over 1 s, entries go to the gateways in turn, and the first hedge waits 10 to 20 s
-//     as long as bytes are arriving.
+//     as long as bytes are arriving. A gateway whose last entry took over twice the median gateway's time is passed
+//     over for up to a minute.
 //   - If nothing is served for 15 s and the latency, a window that has grown starts afresh. What was in flight is
 //     asked for again, and the connections on which it was arriving are closed.
 //   - The member's timeout ends a stream only if it has been served nothing for that long.

@@ -97,5 +97,5 @@ func (h *health) probe(now time.Time) bool {
 // fit reports whether the gateway is in good standing.
 func (s standing) fit() bool { return s.shunned.IsZero() }
 
-// standsIn reports whether the gateway has just served a call, and so has a connection.
-func (s standing) standsIn(now time.Time) bool { return now.Sub(s.won) < orderMemory }
+// standsIn reports whether the gateway has just served a call, and has not failed since. It so has a connection.
+func (s standing) standsIn(now time.Time) bool { return s.fit() && now.Sub(s.won) < orderMemory }

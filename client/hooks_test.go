@@ -35,6 +35,9 @@ func (l *Ledger) BreakTables() (mend func()) {
 // AwaitRoom is how a stream waits for room in its window.
 var AwaitRoom = awaitRoom
 
+// DropSplit makes the next call split the draft afresh.
+var DropSplit = (*Draft).dropSplit
+
 // IsSplit reports whether any call has split the draft.
 func (d *Draft) IsSplit() bool {
 	d.mu.Lock()

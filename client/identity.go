@@ -28,7 +28,7 @@ func (m *Member) Name(ctx context.Context) (string, error) {
 	if card, ok := m.ledger.Roster().ByKey(m.Address().Sign); ok {
 		return card.Name, nil
 	}
-	r, _, err := m.rosterInForce(ctx)
+	r, _, err := m.RosterInForce(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -36,11 +36,6 @@ func (m *Member) Name(ctx context.Context) (string, error) {
 		return card.Name, nil
 	}
 	return "", code.UnknownMember.Errorf("this member's key is not on the roster in force; have its card admitted")
-}
-
-// RosterInForce names the roster that a quorum of dealers says is in force during the call, and returns one that covers it.
-func (m *Member) RosterInForce(ctx context.Context) (*Roster, RosterRef, error) {
-	return m.rosterInForce(ctx)
 }
 
 // A Grant lets the holder of a grant key read a range of positions.

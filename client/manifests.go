@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // A manifestPart names one part of the manifest of one of a block's entries.
 type manifestPart struct{ entry, index int }
 
-// A streamBudget lets a stream that is starved use the trickle, even if gateways have asked it to wait. See race.starved.
+// A streamBudget lets a stream that is starved use the trickle, even if gateways have asked it to wait.
 type streamBudget struct {
 	pullBudget
 	served *time.Time
@@ -26,6 +27,18 @@ type streamBudget struct {
 
 func (b streamBudget) Pay(stalled bool, now time.Time) pull.Payment {
 	return b.pullBudget.Pay(stalled || now.Sub(*b.served) >= shedPatience*b.patience, now)
+}
+
+// unanimous returns a refusal if every gateway has given one, and otherwise nil.
+func unanimous(all []*gateway, refusals *sync.Map) (refusal error) {
+	for _, g := range all {
+		given, ok := refusals.Load(g)
+		if !ok {
+			return nil
+		}
+		refusal = given.(error)
+	}
+	return refusal
 }
 
 // pullManifests fetches the manifests of a verified block that was too large to come with them.
@@ -42,6 +55,7 @@ func (m *Member) pullManifests(ctx context.Context, b *block, link *congestion) 
 	}
 	var failure atomic.Pointer[error] // the latest
 	failure.Store(new(error(errNoAnswer)))
+	var refusals sync.Map // the gateways that have refused the member, with their errors
 	excuse := func() error {
 		return code.Unavailable.Errorf("no gateway has served the manifests of block %d in time [%v]", b.Header.Height, *failure.Load())
 	}
@@ -55,6 +69,11 @@ func (m *Member) pullManifests(ctx context.Context, b *block, link *congestion) 
 		if err != nil && ctx.Err() == nil {
 			failure.Store(new(fmt.Errorf("%s: %w", g.Name, err)))
 		}
+		if refusesMember(err) && retryAfter(err) == 0 {
+			refusals.Store(g, err)
+		} else {
+			refusals.Delete(g)
+		}
 		return func() pull.Outcome {
 			if assemblies[p.entry].Add(p.index, data) != nil {
 				return pull.False
@@ -66,17 +85,19 @@ func (m *Member) pullManifests(ctx context.Context, b *block, link *congestion) 
 	}
 
 	wanted := func(*gateway) iter.Seq[manifestPart] { return slices.Values(missing) }
-	t, sources := pull.New(l.pullInterval(), streamBudget{pullBudget{&l.budget}, &served}, wanted, time.Now()), m.sources(listing)
+	t, sources := pull.New(link.partsInterval(l.pullInterval()), streamBudget{pullBudget{&l.budget}, &served}, wanted, time.Now()), m.sources(listing)
+	var refusal error
 	err := t.Run(ctx, fetch, func() bool {
 		t.SetSources(sources())
+		refusal = unanimous(sources(), &refusals)
 		if m.delay > 0 && time.Since(later(served, reported)) >= m.delay {
 			m.delayed(excuse())
 			reported = time.Now()
 		}
-		return len(missing) == 0 || m.timeout > 0 && time.Since(served) >= m.timeout
+		return len(missing) == 0 || refusal != nil || m.timeout > 0 && time.Since(served) >= m.timeout
 	})
 	if len(missing) > 0 {
-		return fmt.Errorf("%w (%w)", excuse(), cmp.Or(err, context.DeadlineExceeded))
+		return cmp.Or(refusal, fmt.Errorf("%w (%w)", excuse(), cmp.Or(err, context.DeadlineExceeded)))
 	}
 	b.manifests = make([]batch.Manifest, len(assemblies))
 	for entry, a := range assemblies {

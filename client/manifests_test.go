@@ -71,3 +71,26 @@ func TestAStreamAsksGatewaysThatAreAllFullOnlyWhenTheySay(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatIsRemovedWhileABlockComesInPartsIsTold(t *testing.T) {
+	t.Parallel()
+	simulate(t, 6, func(t *testing.T, s *narrowSite) {
+		s.trade(1, 400, 10)
+		refusing := vice{gate: func(_ context.Context, procedure string) error {
+			if procedure != api.GatewayServiceManifestPartProcedure {
+				return nil
+			}
+			return code.UnknownMember.Errorf("removed")
+		}}
+		for _, g := range s.gateways[1:] {
+			g.set(refusing)
+		}
+		if _, err := s.find(t, s.member(t, readtest.Counterparty), false); err != nil {
+			t.Errorf("with one gateway that serves the member: %v", err)
+		}
+		s.gateways[0].set(refusing)
+		if _, err := s.find(t, s.member(t, readtest.Counterparty), false); code.Of(err) != code.UnknownMember {
+			t.Errorf("with none: %v", err)
+		}
+	})
+}

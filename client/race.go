@@ -68,14 +68,13 @@ type race struct {
 	hedges       int  // how many attempts may run beside the first
 	spent        int  // tokens
 
-	streaming bool      // the call is made for Find or Settle
-	transfer  *transfer // set if the call fetches a page or an entry of a stream
+	transfer *transfer // set if the call fetches a page or an entry of a stream
 }
 
 func (m *Member) raceOver(lanes []lane, p policy, now time.Time) *race {
 	patience := m.ledger.options.Patience
 	return &race{
-		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: lanes, streaming: m.streaming,
+		policy: p, ledger: m.ledger, windows: &m.windows[p.duty], lanes: lanes,
 		patience: patience, overdue: 2 * m.ledger.usual[p.duty].get(patience), began: now,
 	}
 }
@@ -103,18 +102,27 @@ func (r *race) start(now time.Time) *lane {
 	if full && now.Before(hedgeAt) {
 		return nil
 	}
-	r.windows.admitting.Lock()
-	defer r.windows.admitting.Unlock()
-	ready := make([]*lane, 0, 8)
+	r.windows.mu.Lock()
+	defer r.windows.mu.Unlock()
+	ready, detours := make([]*lane, 0, 8), make([]*lane, 0, 8)
 	r.heldByWindow = false
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		switch opensAt, why := r.windows.opensAt(l.gateway, r.patience); {
-		case now.Before(opensAt):
-			r.heldByWindow, l.closedBy = true, why
-		case !l.running && !now.Before(l.resumeAt):
+		switch w := r.windows.of(l.gateway); {
+		case now.Before(w.opensAt(r)):
+			r.heldByWindow, l.closedBy = true, w.shed
+		case l.running || now.Before(l.resumeAt):
+		case full || !r.needsDetour(l, now):
 			ready = append(ready, l)
+		case !r.shedsOthers(l, now):
+			detours = append(detours, l)
+			if r.starved(now) {
+				r.heldByWindow, l.closedBy = true, w.shed
+			}
 		}
+	}
+	if len(detours) > 0 {
+		ready = append(ready, r.nextDetour(detours))
 	}
 	slices.SortStableFunc(ready, func(x, y *lane) int {
 		if full && x.resumeAt.Equal(y.resumeAt) {
@@ -124,19 +132,23 @@ func (r *race) start(now time.Time) *lane {
 	})
 	for _, l := range ready {
 		paid := r.pay(l, full, now)
-		if !paid {
-			continue
+		if paid {
+			return r.begin(l, full, now)
 		}
-		if full {
-			r.hedges++
-		}
-		l.fallback, l.hedge = l != &r.lanes[0] && r.hopeful(now), full
-		l.running, l.began = true, now
-		l.health[r.duty].begin()
-		r.windows.begin(l.gateway, now)
-		return l
 	}
 	return nil
+}
+
+func (r *race) begin(l *lane, hedge bool, now time.Time) *lane {
+	if hedge {
+		r.hedges++
+	}
+	w, d := r.windows.of(l.gateway), r.windows.detour
+	l.fallback = l != &r.lanes[0] && (r.hopeful(now) || l.gateway == d.gateway && !d.paid)
+	l.running, l.hedge, l.began = true, hedge, now
+	l.health[r.duty].begin()
+	w.calls, w.calledAt = w.calls+1, now
+	return l
 }
 
 // hopeful reports whether some gateway has treated the call as an honest one does when the whole ledger is slow.
@@ -161,21 +173,20 @@ func (r *race) doubt(l *lane) int {
 	return 0
 }
 
-// opensAt returns when a lane's backoff is over and its window has room.
-func (r *race) opensAt(l *lane) time.Time {
-	at, _ := r.windows.opensAt(l.gateway, r.patience)
-	return later(at, l.resumeAt)
-}
-
 // obstacle returns why a lane has not served the call: its last failure, or else what has closed its window. It may be nil.
 func (r *race) obstacle(l *lane, now time.Time) error {
 	if l.err != nil || l.running {
 		return l.err
 	}
-	if at, why := r.windows.opensAt(l.gateway, r.patience); now.Before(at) {
-		return why
+	if w := r.windows.of(l.gateway); now.Before(w.opensAt(r)) {
+		return w.shed
 	}
 	return nil
+}
+
+// met reports whether some lane's obstacle has a code.
+func (r *race) met(c code.Code, now time.Time) bool {
+	return slices.ContainsFunc(r.lanes, func(l lane) bool { return code.Of(r.obstacle(&l, now)) == c })
 }
 
 // hedgeAt reports whether a further attempt would be a new hedge, and if so when that is due.
@@ -200,7 +211,7 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 	switch {
 	case r.transfer != nil: // a gateway may hold a stream's poll for half the Patience
 		wait = max(wait, r.patience)
-	case r.probing && r.hedges == 0: // nearly every trade of a quiet controller is a probe while its gateway is down
+	case r.probing && r.hedges == 0 && r.lanes[0].running: // nearly every trade of a quiet controller is a probe while its gateway is down
 		wait /= 2
 	}
 	for i := range r.lanes {
@@ -216,27 +227,20 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 //
 // It is free to go on from a gateway that has lied or refused, since slowness causes neither. It is also
 // free to go to one that has just served a call, since that makes neither a connection nor a second copy.
-// One detour to a full gateway pays for all the member's calls, which its window then paces.
 func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
-	met := func(c code.Code) bool {
-		return slices.ContainsFunc(r.lanes, func(l lane) bool { return code.Of(r.obstacle(&l, now)) == c })
-	}
 	further := next.began.IsZero() && next != &r.lanes[0] || declined(next.err)
 	switch {
 	case hedge && r.outrun(next):
 		return true
 	case hedge:
 		return r.spend(0, now) || r.blackout() && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
-	case further && met(code.Overloaded) && r.shedsOthers(next, now):
+	case r.needsDetour(next, now):
+		return r.moveDetour(next, now)
+	case further && r.met(code.Overloaded, now) && r.shedsOthers(next, now):
 		return r.spend(budgetReserve, now) // only what has been earned
-	case next.health[r.duty].get().standsIn(now):
+	case next.health[r.duty].get().standsIn(now), next.gateway == r.windows.detour.gateway:
 		return true
-	case further && !r.refused.IsZero() && !r.hopeful(now): // the refusal stands only once every gateway has been asked
-		return true
-	case further && met(code.Overloaded):
-		return r.windows.shedding(next.gateway) || !now.Before(r.detourAt(now)) && r.spend(0, now) ||
-			r.starved(now) && r.ledger.budget.trickle(r.duty, maxHedgeDelay*r.patience, now)
-	case further && met(code.Unavailable), code.Of(next.err) == code.Unavailable:
+	case further && r.met(code.Unavailable, now), code.Of(next.err) == code.Unavailable:
 		return r.spend(1, now) || r.ledger.budget.trickle(r.duty, r.ledger.budget.jittered(r.patience), now) // an outage leaves a token for a hedge
 	}
 	return true
@@ -245,7 +249,7 @@ func (r *race) pay(next *lane, hedge bool, now time.Time) bool {
 // shedsOthers reports whether a gateway has just shed a call of the Ledger's, and never one of this member's.
 // No window would pace a detour to it, so a process with thousands of members would have each refused by every gateway.
 func (r *race) shedsOthers(l *lane, now time.Time) bool {
-	return now.Sub(l.health[r.duty].get().shed) < r.patience && !r.windows.paces(l.gateway)
+	return now.Sub(l.health[r.duty].get().shed) < r.patience && r.windows.of(l.gateway).size == 0
 }
 
 // outrun reports whether other calls have shown what a hedge would: since this call's attempts
@@ -258,24 +262,10 @@ func (r *race) outrun(next *lane) bool {
 	})
 }
 
-// detourAt returns when the call may leave gateways that are full for one more. Each token
-// that has not come back is a sign that all are full, and makes it wait three times as long.
-func (r *race) detourAt(now time.Time) time.Time {
-	spent := math.Round(budgetReserve - r.ledger.budget.balance(now))
-	return r.began.Add(time.Duration(float64(r.patience) * (math.Pow(hedgeGrowth, spent) - 1) / 4))
-}
-
 // blackout reports whether calls are usually prompt, and yet none has been served since this one began. Gateways
 // may then have hung. A ledger that is serving calls slowly gets no hedge without a token.
 func (r *race) blackout() bool {
 	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(r.began) })
-}
-
-// starved reports whether the call is a stream's, and none of its kind has been served for longer than an honest gateway
-// that is full would make it wait. It may then use the trickle for detours. Other calls may not, since all members make them at once.
-func (r *race) starved(now time.Time) bool {
-	since := now.Add(-shedPatience * r.patience)
-	return r.streaming && !r.began.After(since) && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(since) })
 }
 
 func (r *race) spend(keep float64, now time.Time) bool {
@@ -296,9 +286,11 @@ func (r *race) pause(now time.Time) time.Duration {
 	if at := r.ledger.budget.nextTrickle(r.duty); now.Before(at) {
 		pause = min(pause, at.Sub(now))
 	}
+	r.windows.mu.Lock()
+	defer r.windows.mu.Unlock()
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		if at := r.opensAt(l); !l.running && now.Before(at) {
+		if at := later(l.resumeAt, r.windows.of(l.gateway).opensAt(r)); !l.running && now.Before(at) {
 			pause = min(pause, at.Sub(now))
 		}
 	}
@@ -309,15 +301,17 @@ func (r *race) pause(now time.Time) time.Duration {
 func (r *race) stop(l *lane, err error, now time.Time) {
 	l.running = false
 	l.health[r.duty].end(l.began, err, now)
-	r.windows.end(l.gateway, err, r.ledger.budget.backoff, now)
+	r.windows.mu.Lock()
+	defer r.windows.mu.Unlock()
+	r.windows.end(l.gateway, err, &r.ledger.budget, now)
 }
 
 // won shuns the gateways that had a head start and still lost, and gives the call's tokens back if the
 // winner was prompt. A loser that served other calls promptly meanwhile was not at fault, so then it does neither.
 func (r *race) won(winner *lane, now time.Time) {
 	took, refund := now.Sub(winner.began), r.spent
+	winner.health[r.duty].served(took < r.overdue, now) // before stop wakes a call that may follow this one
 	r.stop(winner, nil, now)
-	winner.health[r.duty].served(took < r.overdue, now)
 	for i := range r.lanes {
 		switch l := &r.lanes[i]; {
 		case !l.running:

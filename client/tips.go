@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 const (
 	// tipGap is the least time between a member's overlapping proofs of the tip. A gateway asks the dealers no more often.
-	// When proofs are slow the gap is half the time of one, so that a busy member has about two under way.
+	// When proofs are slow the gap is half the time of one, so a busy member has about two under way, until one is overdue.
 	tipGap = 50 * time.Millisecond
 	// backloggedTipGap takes its place while the member's trades are queued, since a new one could not be sent sooner anyway.
 	backloggedTipGap = time.Second
@@ -23,13 +24,16 @@ const (
 type tipBatches struct {
 	mu       sync.Mutex
 	open     *tipBatch     // or nil
-	asking   int           // batches that are closed and not done
+	asking   []*tipBatch   // those that are closed and not done, the oldest first
 	closedAt time.Time     // of the latest
 	took     time.Duration // by the batch that was last done
 }
 
 type tipBatch struct {
 	done      chan struct{}
+	hurried   chan struct{} // closed when one of its calls is short of time
+	hurry     sync.Once
+	closedAt  time.Time
 	tip       *ledger.Header // once done; nil if the call that asked has failed
 	abandoned bool           // once done; that call's context has ended, so the others may yet share a proof
 }
@@ -43,24 +47,55 @@ func (t *tipBatches) join(backlogged bool) (_ *tipBatch, opened bool, wait time.
 		return t.open, false, 0
 	case backlogged:
 		wait = time.Until(t.closedAt.Add(backloggedTipGap))
-	case t.asking > 0:
+	case len(t.asking) > 0:
 		wait = time.Until(t.closedAt.Add(min(max(tipGap, t.took/2), backloggedTipGap)))
 	}
-	t.open = &tipBatch{done: make(chan struct{})}
+	t.open = &tipBatch{done: make(chan struct{}), hurried: make(chan struct{})}
 	return t.open, true, wait
+}
+
+// awaitOverdue holds the open batch for each proof that has been under way for over half of the patience. Its gateway may be
+// short of CPU, and further proofs would only add to that. It waits for none that is taken to be stuck, or once the batch is hurried.
+func (t *tipBatches) awaitOverdue(ctx context.Context, patience time.Duration) {
+	t.mu.Lock()
+	asking, hurried := slices.Clone(t.asking), t.open.hurried
+	t.mu.Unlock()
+	for _, b := range asking {
+		age := time.Since(b.closedAt)
+		if age <= patience/2 {
+			return
+		}
+		select {
+		case <-b.done:
+		case <-time.After(stuckAfter*patience - age):
+		case <-hurried:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// hurryInTime has the batch wait for no overdue proof once a quarter of ctx's time has gone, unless stop is called first.
+func (b *tipBatch) hurryInTime(ctx context.Context) (stop func()) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return func() {}
+	}
+	timer := time.AfterFunc(time.Until(deadline)/4, func() { b.hurry.Do(func() { close(b.hurried) }) })
+	return func() { timer.Stop() }
 }
 
 func (t *tipBatches) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.open, t.closedAt = nil, time.Now()
-	t.asking++
+	t.closedAt = time.Now()
+	t.open.closedAt = t.closedAt
+	t.open, t.asking = nil, append(t.asking, t.open)
 }
 
 func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header, took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.asking--
+	t.asking = slices.DeleteFunc(t.asking, func(other *tipBatch) bool { return other == b })
 	t.took = took
 	b.tip = tip
 	close(b.done)
@@ -73,7 +108,9 @@ func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, policy{duty: proving}, m.awaitedTip) }
 	b, opened, wait := m.tips.join(m.windows[saving].backlogged())
 	for !opened {
+		stopHurrying := b.hurryInTime(ctx)
 		tip, abandoned := b.await(ctx, m.delay)
+		stopHurrying()
 		if tip != nil {
 			return tip, nil
 		}
@@ -82,15 +119,17 @@ func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 		}
 		b, opened, wait = m.tips.join(m.windows[saving].backlogged())
 	}
+	stopHurrying := b.hurryInTime(ctx)
+	defer stopHurrying()
 	pause(ctx, wait)
 	for waits := 1; waits < backloggedTipGaps && m.windows[saving].backlogged(); waits++ {
 		pause(ctx, backloggedTipGap)
 	}
+	m.tips.awaitOverdue(ctx, m.ledger.options.Patience)
 	m.tips.close()
-	began := time.Now()
 	tip, err := ask()
 	b.abandoned = ctx.Err() != nil
-	m.tips.finish(b, tip, time.Since(began))
+	m.tips.finish(b, tip, time.Since(b.closedAt))
 	return tip, err
 }
 
@@ -100,10 +139,7 @@ func pause(ctx context.Context, wait time.Duration) {
 		wait = min(wait, time.Until(deadline)/(2*backloggedTipGaps))
 	}
 	if wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		outlasts(ctx, wait)
 	}
 }
 

@@ -101,6 +101,8 @@ func (r *race) verdict(now time.Time) error {
 // excuse sums up why no gateway succeeded in time. Throttled blames the member,
 // so it takes the word of all, and no honest gateway says it of a question.
 func (r *race) excuse(now time.Time) error {
+	r.windows.mu.Lock()
+	defer r.windows.mu.Unlock()
 	errs := make([]error, len(r.lanes))
 	var words []string
 	for i := range r.lanes {

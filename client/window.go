@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // windows holds a member's congestion window at each gateway, for calls of one duty. When a gateway sheds a call,
@@ -12,10 +15,11 @@ import (
 //
 // They belong to a member, and not to a process, so that one member's excess never holds up another.
 type windows struct {
-	admitting sync.Mutex // held from opensAt to begin, so that calls which wake together do not take the same place
+	mu        sync.Mutex // which a race holds while it decides, so that calls that wake together do not take the same place
+	at        map[*gateway]*window
+	detour    detour
+	starvesAt time.Time // zero unless a gateway has pleaded overload since a call was last served
 
-	mu    sync.Mutex
-	at    map[*gateway]*window
 	freed chan struct{} // wakes the first of the calls that are queued
 	head  chan struct{} // a lock, which that call holds
 }
@@ -23,16 +27,17 @@ type windows struct {
 // A window bounds a member's calls in flight at one gateway.
 type window struct {
 	calls    int
-	size     int   // zero until the gateway first sheds a call, which means no bound
-	shed     error // why it last did so
+	size     int   // zero until the gateway first sheds a call or is a detour, which means no bound
+	shed     error // why it last shed one
 	sheds    int   // in a row
 	resumeAt time.Time
 	calledAt time.Time
+	leftAt   time.Time // when the last attempt to end was abandoned, or zero if it was answered
+	triedAt  time.Time // when it last pleaded overload or became the detour; zero if it has served a call since
 }
 
-// lock locks the windows, and returns the one at g.
-func (ws *windows) lock(g *gateway) *window {
-	ws.mu.Lock()
+// of returns the window at g. The caller holds mu.
+func (ws *windows) of(g *gateway) *window {
 	if ws.at == nil {
 		ws.at, ws.freed, ws.head = make(map[*gateway]*window), make(chan struct{}, 1), make(chan struct{}, 1)
 	}
@@ -42,29 +47,15 @@ func (ws *windows) lock(g *gateway) *window {
 	return ws.at[g]
 }
 
-// opensAt returns when g may be given a call unless one ends first, and why not before.
+// opensAt returns when the gateway may be given a call unless one ends first.
 // A full window lets a call through in each Patience, since those that fill it may be stuck.
-func (ws *windows) opensAt(g *gateway, patience time.Duration) (time.Time, error) {
-	w := ws.lock(g)
-	defer ws.mu.Unlock()
-	if w.size == 0 || w.calls < w.size {
-		return w.resumeAt, w.shed
+//
+// The place of an abandoned attempt goes to a new call. Otherwise a backlog would send only calls that are about to time out.
+func (w *window) opensAt(r *race) time.Time {
+	if w.size == 0 || w.calls < w.size && !r.began.Before(w.leftAt) {
+		return w.resumeAt
 	}
-	return later(w.resumeAt, w.calledAt.Add(patience)), w.shed
-}
-
-// shedding reports whether g has shed a call, and served none since.
-func (ws *windows) shedding(g *gateway) bool {
-	w := ws.lock(g)
-	defer ws.mu.Unlock()
-	return w.sheds > 0
-}
-
-// paces reports whether g has ever shed a call.
-func (ws *windows) paces(g *gateway) bool {
-	w := ws.lock(g)
-	defer ws.mu.Unlock()
-	return w.size > 0
+	return later(w.resumeAt, w.calledAt.Add(r.patience))
 }
 
 // backlogged reports whether calls are queued behind closed windows.
@@ -74,29 +65,36 @@ func (ws *windows) backlogged() bool {
 	return len(ws.head) > 0
 }
 
-func (ws *windows) begin(g *gateway, now time.Time) {
-	w := ws.lock(g)
-	defer ws.mu.Unlock()
-	w.calls++
-	w.calledAt = now
-}
-
-// end takes the outcome of an attempt at g.
-func (ws *windows) end(g *gateway, err error, backoff func(int, error) time.Duration, now time.Time) {
-	w := ws.lock(g)
-	defer ws.mu.Unlock()
-	w.calls--
+// end takes the outcome of an attempt at g. The caller holds mu.
+func (ws *windows) end(g *gateway, err error, b *budget, now time.Time) {
+	w := ws.of(g)
+	w.calls, w.leftAt = w.calls-1, time.Time{}
+	if code.Of(err) == code.Overloaded {
+		w.triedAt, ws.starvesAt = now, cmp.Or(ws.starvesAt, now.Add(b.jittered(starvedAfter*b.patience)))
+	}
 	switch {
 	case shed(err):
 		w.size, w.shed = max(w.calls/2, 1), err
 		if !now.Before(w.resumeAt) { // calls that are shed together count as one
-			w.resumeAt = now.Add(backoff(w.sheds, err))
+			w.resumeAt = now.Add(b.backoff(w.sheds, err))
 			w.sheds++
 		}
 		return
-	case err == nil && w.size > 0:
-		w.size++
+	case err == errAbandoned:
+		w.leftAt = now
+	case err == errAgain:
+	case g == ws.detour.gateway && err != nil && !declined(err): // it is not full, so its turn lasts only as long as a redial's wait
+		w.sheds, ws.detour = 0, detour{moved: ws.detour.moved.Add(-(detourTurn - 1) * b.patience)}
+	case g == ws.detour.gateway || err == nil && !ws.detour.inTurn(b.patience, now):
+		w.sheds, ws.detour.gateway = 0, nil
+	default:
 		w.sheds = 0
+	}
+	if err == nil {
+		w.triedAt, ws.starvesAt = time.Time{}, time.Time{}
+	}
+	if err == nil && w.size > 0 {
+		w.size++
 	}
 	if w.calls < w.size {
 		select {

@@ -42,11 +42,14 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
 | [turns-and-fallbacks](turns-and-fallbacks.md) | Why new calls wait for a busy gateway's CPU, and a second gateway decides whether a hedge is worth a handshake. |
 | [waits-in-sockets](waits-in-sockets.md) | Where an overload's CPU goes, and why a trade is refused for its own wait. |
+| [proofs-first](proofs-first.md) | Telling a burst from an overload, settling beside a slow gateway, and what each limiter of a gateway is worth. |
 | [client-budget](client-budget.md) | One budget for hedges, detours and redials, and what each of the SDK's devices is worth. |
+| [one-detour](one-detour.md) | How a member passes gateways that falsely plead overload, and a second trial of each of the SDK's devices. |
 | [throttling](throttling.md) | Telling a cheater from a member whom lying dealers frame. |
 | [completeness](completeness.md) | Proving that there is no later block, no such trade and no grant, instead of taking a gateway's word. |
 | [refusals](refusals.md) | What a client may conclude from errors that any gateway can make up. |
 | [archive](archive.md) | Moving old history to archives that are never believed, and when a node may drop it. |
+| [cost-of-archives](cost-of-archives.md) | What packing and refilling cost, and why both slowed saving. |
 | [scrub](scrub.md) | Finding rot in cold data, what a new committee must wait for, and writing off a lost batch. |
 | **Speed** | |
 | [baseline](baseline.md) | The first version that worked, and its figures. |
@@ -58,6 +61,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [batch-path](batch-path.md) | Writing a batch once, a reserve that cheaters cannot cheaply switch off, and why unsealing still waits for the first trip. |
 | [siege](siege.md) | How cheaters stalled ordering on the grid, proposals that only name their certificates, and the cost of old reads and of spares. |
 | [slow-rounds](slow-rounds.md) | Why a late block made the next one later, a cheaper round, and shorter turns for faulty proposers. |
+| [grid-tails](grid-tails.md) | What the slowest trades on the grid waited for, and four changes that lost, benched proposers among them. |
 | [slowest-dealer](slowest-dealer.md) | What spares must cost, why the most crowded machine set the pace under attack, and second batches for cheaters. |
 | [many-machines](many-machines.md) | The peak on separate machines: two collapses under attack, 100,000 a second, and the misses of a grid with real clients. |
 | [earlier-figures](earlier-figures.md) | Every figure and plot up to cf89601, on one machine and on many. |
@@ -71,10 +75,15 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
 | [collector](collector.md) | How often a gateway collects garbage, and what memory it spends on that. |
 | [ci](ci.md) | Which tests can share a machine, and where the suite's time goes. |
+| [workloads-on-one-disk](workloads-on-one-disk.md) | Why `siege` failed in CI, and which workloads keep their files in memory. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
+| [check-of-4e1e733](check-of-4e1e733.md) | All 57 scenes at 16 and at 64 dealers: no broken rule, and stalls when many nodes return at once. |
 | [check-of-653d9eb](check-of-653d9eb.md) | All 57 scenes at 16 and at 64 dealers: three missed limits of time, and cuts that leaked. |
 | [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: six faults, and what held. |
+| [check-of-daceb98](check-of-daceb98.md) | All 57 scenes at 16 and at 64 dealers: a pool that was never ready, and stalls of up to 28 s. |
+| [check-of-late-changes](check-of-late-changes.md) | Older fixes on real processes, and attacks on the later rules: six faults, and what is left. |
+| [check-of-refills-and-pages](check-of-refills-and-pages.md) | Every archive lost in turn, 330 handovers, attacks on four rules, and two weaknesses that are left. |
 | [archives-under-faults](archives-under-faults.md) | The five fault workloads with small volumes, and the time to read an old trade from S3. |
 | [check-of-version-2](check-of-version-2.md) | The whole promise check on version 2, its market, lying sources of pieces, and why a planted bug had become harmless. |
 | [check-on-separate-machines](check-on-separate-machines.md) | Version 2 under true losses of power, partitions, a lost archive and liars, on twelve VMs. |
@@ -95,6 +104,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [stalls](stalls.md) | Searches on which a vote or a stream waits, and how liars stalled them. |
 | [late-and-early](late-and-early.md) | Two ways to stop handovers with time alone: a late winner, and a block dated far ahead. |
 | [standby-chain](standby-chain.md) | Standbys feed each other, and go round a slow mate without all turning to the dealer. |
+| [standby-priority](standby-priority.md) | A lower priority for standbys: no gain on the grid, shorter handovers on one machine, and why it is not in. |
 | [standby-cpu](standby-cpu.md) | Where a standby's CPU goes: merging tables of IDs once, one write for a reply, and the waking that profiles miss. |
 | [interfaces](interfaces.md) | Each feature timed through each interface: an inbox that waited, a search that left the lanes idle, and cards checked on one core. |
 | [cpu-a-trade](cpu-a-trade.md) | A second pass over every role: each gain, the losers, the roofline, and 200,000 a second. |
@@ -111,6 +121,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [restored-outboxes](restored-outboxes.md) | Saving once across a restoration, by a mark of the reference inside each trade's secret. |
 | [files](files.md) | Logs that nobody reads, symbolic links, checksums on typed keys, and which settings to refuse. |
 | [notice](notice.md) | Preparing for a closing, and where the rest of a handover's delay goes. |
+| [after-a-handover](after-a-handover.md) | Why reads slowed the next epoch, why Keying stalled, and the pacer. |
 | [escrow](escrow.md) | Dealing to an absent winner in place of refreshing for it, the guards that takes, and [the tests that changed](escrow-tests.md). |
 | [decrees](decrees.md) | Proving the registry against a header, and why a decree signed today cannot follow one signed tomorrow. |
 | [founders](founders.md) | Drawing the first committee by commit and reveal, and what withholding buys. |
@@ -119,6 +130,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [streams-in-parts](streams-in-parts.md) | Blocks in parts, calls with no fixed timeout, and what could not become pieces. |
 | [fetcher-traces](fetcher-traces.md) | The causes of the fetcher's misses on narrow and long links, read from each request of a failing seed. |
 | [reads-as-pieces](reads-as-pieces.md) | Three attempts to replace a stream's window, why each lost, and the counts of lines. |
+| [committees-on-one-scheduler](committees-on-one-scheduler.md) | Pages of committees and the registry on the scheduler of pieces, why reads of one piece lost, and a bound for bug 115. |
 | [round-trips-over-a-second](round-trips-over-a-second.md) | Why a dealer whose sends took a second never caught up. |
 | [pieces-of-a-flat-digest](pieces-of-a-flat-digest.md) | A committee in pieces that verify from the end, with no new digest. |
 | [deals](deals.md) | Whose keys count as a party's, how a deal is ended, one bad signature among many, and what a disclosure must carry. |

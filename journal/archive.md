@@ -103,6 +103,6 @@ through its saves, at a load average of 430.
 
 - Nothing of the sitting or the previous epoch is dropped, so a round of a year bounds nothing.
 - The IDs of all trades stay in the index. Dropping them needs dealers to refuse old births, which changes what members see.
-- The main number was not measured with archives on.
+- The main number was not measured with archives on. [A later entry](cost-of-archives.md) has that, and changes the pacing and the refill.
 - A joining node fetches every ID, so the time to join still grows with the trades.
 - The catalogue is in memory, at 150 bytes a volume: 90 MB for a year at the peak.

@@ -42,7 +42,7 @@ For 20 s only 85 trades were saved, of about 1,900, and the fault lasted 250 s. 
 The clients were probably starved of CPU. That was not traced, and there is no test of it. The scene held at 64 dealers, and twice on six cores before this commit.
 
 **P18.** Saving resumed 20 s after the cut healed, where 10 are promised. The two winners voted after about 7 and 10 s, and one gateway reached a quorum after 15 s.
-That run shared four cores with another, as the disk became saturated. The cause was not traced. The scene held on two other seeds, with files in memory.
+That run shared four cores with another, as the disk became saturated. The cause was traced later, as [bug 239](bugs/239-a-late-winner-waits-for-many-syncs.md). The scene held on two other seeds, with files in memory.
 
 **`spoil-archives` at 64 dealers had no slack.** The wiped nodes, whose archive was empty, were seen ready after 180.3 s, by the last look that the check's 180 s allow.
 After `kill-everything-and-spoil-a-third` all were ready within 132 s, and after 42 nodes were wiped within 16 to 75 s.

@@ -65,7 +65,7 @@ The judge crashed on the evidence of both failed runs. It now fails them instead
 
 The evidence of `apart-between` was 29 GB and filled the checker's disk. It was gathered again eight minutes later, from the same ledger at rest, with no fault played again. Two fifths of it were spare columns.
 
-### On VMs, after the last change (653d9eb)
+### On VMs, at 653d9eb
 
 The seeds, workloads, timetables and sizes of the VMs were unchanged. The checker kept the evidence in memory, with swap. These runs took 26 core-hours.
 
@@ -94,6 +94,137 @@ The seeds, workloads, timetables and sizes of the VMs were unchanged. The checke
 | Every fault took effect, and every unsynced write of ours vanished | Yes | Yes |
 
 We also read the logs of the seven nodes with wiped or old folders. Each said `caught up` before `voting` (B16). The syncs after the lab's faults took at most 2 s, which does not support our guess at why an unsynced write once survived.
+
+### On VMs, at 8c3702cd
+
+The question is the same, since the system has changed since 653d9eb: do the promises still hold through true losses of power and partitions? The seeds, chosen beforehand, are 270811 for `apart-during` and 270812 for `apart-between`.
+The scripts, workloads, timetables, limits and sizes of the VMs were unchanged. These runs took 23 core-hours, in 17 minutes.
+
+**Neither broke a promise. `apart-between` passed, and `apart-during` failed one criterion:** one of its two pairs of twins never proposed two blocks, though it sat for 353. So that attack was weaker than the check demands. The run was not played again.
+
+- That node, n31, had a seat only in the last committee, from second 209. It voted two ways from its first block, and was caught. The other pair made 21 double proposals, and the pairs of `apart-between` made 23 and 9.
+- This is not the defect of bad3946, because the twin did start. It has to rebuild its index from its archive, which was the bucket, still refilling. Its files' times show the index written by second 216, and its watermark written as late as 249.
+- The load ended at second 215. About 300 blocks followed, so the seat should have had some four more turns. We later traced the miss to the order in which the lab copied the node's files ([bug 257](bugs/257-a-twin-waited-for-its-archive.md)).
+
+**The lost bucket was whole before the ledger came to rest, in both runs.** `apart-during` had missed that twice. Its 260 files now took 66 s in place of 126, with the blackout in between, after the fix of [bug 241](bugs/241-siblings-refilled-the-same-files.md).
+`apart-between` took 53 s as before, for 270 files in place of 210. Each figure is from one run, on different seeds and VMs.
+
+| | `apart-during` | `apart-between` |
+|---|---|---|
+| Reports | [Lab](reports/verification/vms/8c3702cd/during.json), [cross-check](reports/verification/vms/8c3702cd/during.crosscheck.json) | [Lab](reports/verification/vms/8c3702cd/between.json), [cross-check](reports/verification/vms/8c3702cd/between.crosscheck.json) |
+| Honest trades, all saved, each at one position and rebuilt after the faults (P3, P5, P16, P17, P41) | 215,728 | 200,696 |
+| Seals verified, and receipts verified offline (P1) | 1,975 and 779 | 1,730 and 733 |
+| Acks found on the disks as a restart found them (P2) | 450,564 | 419,655 |
+| Acks found in archives, counted once for each life of their node (P55) | 664,676 | 163,160 |
+| Honest nodes, all with one order, and those of them audited (P4, P37) | 110 and 8 | 110 and 7 |
+| The lab's reads, all answered and right, beside four lying gateways (P6, P7, P15, P56) | 21,406 | 19,843 |
+| The cross-check's reads straight after a receipt, none wrong (P6, P7) | 343 right, 2 told `overloaded` | 330 right, 1 told `unavailable` |
+| Strangers refused (P8) | 410 | 401 |
+| A grant held only in its range and time, and one signature decreed nothing (P8, P24, P40) | Yes | Yes |
+| Stored shares, all valid (P9) | 388,848 | 964,709 |
+| Trades attacked with 21 dealers of each committee, and none opened (P10) | 1,001 | 822 |
+| Disks and traffic searched, with no secret or member found (P10, P11) | 7.9 and 0.9 GB | 21.4 and 0.7 GB |
+| Slowest erasure of keys, and of key shares by either judge (P12) | 0.7 and 10.6 s | 0.5 and 10.4 s |
+| Handovers, all finished, and the slowest (P13) | 6, and 35 s | 2, and 13 s |
+| Saving resumed after the two partitions, and after the blackout (P18) | 2.4, 1.3 and 4 s | 1.4, 1.4 and 6 s |
+| Crashes, false alarms and honest nodes locked out (P19, P29) | None | None |
+| The lost archive was whole again after (P55) | 66 s | 53 s |
+| Median wait, and slowest trade | 0.44 and 20.3 s | 0.34 and 18.7 s |
+| Longest row of lying proposers | 4 turns, in 0.77 s | 4 turns, in 0.45 s |
+| Every fault of the timetable took effect, and every unsynced write of ours vanished | Yes | Yes |
+| Each pair of twins proposed two blocks | **No:** one of two | Yes |
+
+We again read the logs of the seven nodes with wiped or old folders. Each said `caught up` before `voting` (B16).
+
+### On VMs, at 4e1e7339
+
+The fix of [bug 255](bugs/255-a-fast-link-passed-for-narrow.md) changed how a node fetches what it missed. Do the promises still hold through true losses of power and partitions?
+The seeds were again 270811 and 270812, and the scripts, workloads, timetables, limits and sizes of the VMs were unchanged. These runs took 26 core-hours, in 19 minutes.
+
+**`apart-between` passed. `apart-during` failed the criterion of one order (P4), because two of the 110 honest nodes did not supply their whole order when asked.** There was no fork, loss or wrong answer. The run was not played again.
+
+- **What happened.** `sealed log` ended with `unavailable` for n7 at second 284, and for n23 at 294. The judge compares hashes of what was printed, so a short order counts as another order. Each node's log shows that a read of seals from the bucket ran out of time, for volumes 1 and 0.
+- **Their order was right.** We asked both once more at second 585, on the same ledger at rest, and each gave the hash of the other 108. That is a diagnosis, and the verdict stands. The lab's own check had no violation.
+- **The bucket was whole, but slow.** It had its lost files again by second 238. From 265 to 303, ten nodes of vm-7 logged 29 reads that ran out of time, and that warning is rate-limited. 27 were of seats' files. The cross-check begins to rebuild every trade at the moment when the orders are asked for, so that was most likely the load.
+- **`sealed log` never repeats such a read.** A node gives its archive 5 s (`coldTimeout`), and then says to ask again in a second. `follow.Persist` repeats a request only until 5 s after it first asked (`linkPatience`). So one read that runs out of time uses up all the patience, and ends the walk. `sealed audit` walks the same way. We found this by reading the code. **It is not fixed, and has no test.**
+- **We do not know why it showed only now.** The bucket's VM lost 15% of the CPU time that it wanted to its host, against 4% in the same run of 8c3702cd. Both figures cover the whole run. That walk does not use the code that bug 255 changed. Gateways use its package, and we did not measure whether they now ask for more at once.
+
+**Every pair of twins proposed two blocks.** That does not explain the miss of 8c3702cd: the same seed gave other liars, and this time no twin of `apart-during` had the bucket as its archive.
+
+The slowest trade of `apart-during` took 9 s longer than before. The last re-sharing began earlier, so the nodes were frozen for the blackout from second 178 in place of 184, which accounts for 6 s.
+
+| | `apart-during` | `apart-between` |
+|---|---|---|
+| Reports | [Lab](reports/verification/vms/4e1e7339/during.json), [cross-check](reports/verification/vms/4e1e7339/during.crosscheck.json) | [Lab](reports/verification/vms/4e1e7339/between.json), [cross-check](reports/verification/vms/4e1e7339/between.crosscheck.json) |
+| Honest trades, all saved, each at one position and rebuilt after the faults (P3, P5, P16, P17, P41) | 215,728 | 200,696 |
+| Seals verified, and receipts verified offline (P1) | 2,025 and 753 | 1,689 and 720 |
+| Acks found on the disks as a restart found them (P2) | 409,312 | 427,189 |
+| Acks found in archives, counted once for each life of their node (P55) | 633,895 | 158,923 |
+| Honest nodes that gave the one order when first asked, of 110, and those audited (P4, P37) | **108,** and 8 | 110 and 7 |
+| The lab's reads, all answered and right, beside four lying gateways (P6, P7, P15, P56) | 21,406 | 19,843 |
+| The cross-check's reads straight after a receipt, none wrong (P6, P7) | 318 right, 1 told `overloaded` | 317 right, 1 told `unavailable` |
+| Strangers refused (P8) | 410 | 401 |
+| A grant held only in its range and time, and one signature decreed nothing (P8, P24, P40) | Yes | Yes |
+| Stored shares, all valid (P9) | 447,438 | 961,735 |
+| Trades attacked with 21 dealers of each committee, and none opened (P10) | 1,001 | 857 |
+| Disks and traffic searched, with no secret or member found (P10, P11) | 6.6 and 0.9 GB | 22.3 and 0.8 GB |
+| Slowest erasure of keys, and of key shares by either judge (P12) | 0.5 and 10.6 s | 0.5 and 10.5 s |
+| Handovers, all finished, and the slowest (P13) | 6, and 34 s | 2, and 14 s |
+| Saving resumed after the two partitions, and after the blackout (P18) | 1.8, 0.9 and 5 s | 1.1, 1.1 and 6 s |
+| Crashes, false alarms and honest nodes locked out (P19, P29) | None | None |
+| The lost archive was whole again after (P55), which was before the ledger came to rest | 81 s | 48 s |
+| Median wait, and slowest trade | 0.46 and 29.5 s | 0.40 and 22.0 s |
+| Longest row of faulty proposers | 4 turns, in 0.43 s | 3 turns, in 0.63 s |
+| Every fault of the timetable took effect, and every unsynced write of ours vanished | Yes | Yes |
+| Double proposals by each pair of twins | 15 and 13 | 3 and 19 |
+
+We again read the logs of the seven nodes with wiped or old folders. Each said `caught up` before `voting` (B16).
+
+### On VMs, after the last change (daceb980)
+
+Since 4e1e7339, [bug 256](bugs/256-one-slow-read-ends-a-walk.md) has been fixed, and the rules for overload, for proofs of the tip and for refilling an archive have changed. Do the promises still hold through true losses of power and partitions?
+The seeds, new and chosen beforehand, are 270821 for `apart-during` and 270822 for `apart-between`.
+The workloads, timetables, limits and sizes of the VMs were unchanged. These runs took 62 core-hours, in 25 minutes, of which the cluster stood idle for about ten.
+
+**Both passed.** The first `apart-between`, below, has no verdict, because its cluster was given back before the judges ran. It was played again on a new cluster with the same seed: all 199,825 honest trades were saved, no read failed, and [no judge found a violation](reports/verification/vms/daceb980/between.json). Keys were erased within 0.5 s, and key shares within 10.4 s.
+
+The first play's load and faults were played to the end. The load's last log lines show 199,184 trades saved and none failed. All 281 trades of the cross-check got receipts, and of its reads 280 were right and one was told `unavailable`.
+Every unsynced write of ours vanished, the bucket had its 259 files again after 54 s, and no log has a panic. Its order, disks, secrecy and erasure were not checked, and that evidence went with the VMs.
+
+| | `apart-during` |
+|---|---|
+| Reports | [Lab](reports/verification/vms/daceb980/during.json), [cross-check](reports/verification/vms/daceb980/during.crosscheck.json) |
+| Honest trades, all saved, each at one position and rebuilt after the faults (P3, P5, P16, P17, P41) | 214,925 |
+| Seals verified, and receipts verified offline (P1) | 1,731 and 632 |
+| Acks found on the disks as a restart found them (P2) | 373,973 |
+| Acks found in archives, counted once for each life of their node (P55) | 586,649 |
+| Honest nodes that gave the one order when first asked, of 110, and those audited (P4, P37) | 110 and 5 |
+| The lab's reads, all answered and right, beside four lying gateways (P6, P7, P15, P56) | 21,324 |
+| The cross-check's reads straight after a receipt, all right (P6, P7) | 198 |
+| Strangers refused (P8) | 439 |
+| A grant held only in its range and time, and one signature decreed nothing (P8, P24, P40) | Yes |
+| Stored shares, all valid (P9) | 424,923 |
+| Trades attacked with 21 dealers of each committee, and none opened (P10) | 1,001 |
+| Disks and traffic searched, with no secret or member found (P10, P11) | 7.5 and 0.9 GB |
+| Slowest erasure of keys, and of key shares by either judge (P12) | 3.5 and 13.8 s |
+| Handovers, all finished, and the slowest (P13) | 6, and 33 s |
+| Saving resumed after the two partitions, and after the blackout (P18) | 2.2, 1.3 and 3 s |
+| Crashes, false alarms and honest nodes locked out (P19, P29) | None |
+| The lost archive was whole again after (P55), which was before the ledger came to rest | 70 s |
+| Median wait, and slowest trade | 0.65 and 25.7 s |
+| Longest row of faulty proposers | 4 turns, in 0.36 s |
+| Every fault of the timetable took effect, and every unsynced write of ours vanished | Yes |
+| Double proposals by each pair of twins | 4 and 12 |
+
+- **Erasure came closer to its limits of 5 and 15 s than in the last three checks.** The lab's slowest dealer was on vm-3, and its committee retired just as that disk was slowed. That fits [bug 106](bugs/106-erasure-waits-for-the-closing-block.md). We did not trace the cross-check's 13.8 s, in a later handover.
+- **The run does not test the fixes of bugs 256 and 257.** No node logged a read that ran out of time after the blackout, and neither twin had the bucket as its archive.
+- **The clients' VM lost up to 72% of its CPU time to its host.** So the load was sent 0.9 s late at the p99, and the cross-check made 198 trades in place of 319.
+
+We again read the logs of the seven nodes with wiped or old folders, in both runs. Each said `caught up` before `voting` (B16).
+
+A model that wrote neither read e7c957a7 and 0c10c7d4, which change the checks. Both leave them at least as strict, since neither touches a judge, limit, seed or workload.
+The first makes twins propose more surely, and its older test keeps its assertion and its 30 s. The second restores the archive's label only after all that its scene requires.
+Later scenes then depend on that archive too, but no longer run beside one without a label, which none of them required.
 
 ## Not checked here
 

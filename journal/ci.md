@@ -42,7 +42,7 @@ These targets are run by hand.
 
 | Target | What it does |
 |---|---|
-| `test-collapse` | Twelve scenes in which real clients overload narrow gateways, or meet slow and dead ones. Saving must stay at 80% of capacity, and recover within 10 s. `SCENE` chooses some. The scene `cpu` [fails](../docs/known-issues.md). Run it after changing anything that resends or limits. |
+| `test-collapse` | Twelve scenes in which real clients overload narrow gateways, or meet slow and dead ones. Saving must stay at 80% of capacity, and recover within 10 s. `SCENE` chooses some. The scene `cpu` [often fails](../docs/known-issues.md). Run it after changing anything that resends or limits. |
 | `promise-check` | All of [the promise check](../docs/testing.md#the-promise-check), at 16 dealers and on a new seed. |
 | `test-disks-matrix` | Flips a bit in each kind of file by itself: on one node and on all, while stopped, crashed in the middle of a vote, and running under load. |
 | `test-arithmetic-planted` | Plants one bug at a time in the arithmetic, which its tests must catch. Run it after changing either. |
@@ -77,3 +77,8 @@ a busy machine could miss, and those that leave under a quorum to read from, whe
 Both forms need Linux, `unshare`, `ip`, `nft`, and root or `sudo` with no password. They change only a network namespace
 of their own. `.ci/run` installs those programs and sets `SEALED_PROMISE_CHECK=required`, so there the short form cannot
 be skipped.
+
+## The commands' tests
+
+`TestStatusDoesNotSayYesThroughAPartition` has timed out in two whole runs. In the second, `sealed status` heard no node before the partition began, and the commands' tests took half as much CPU again as usual.
+The cause is inferred: its nodes live in the test's own process, beside a dozen other clusters. It now runs alone, and on 32 cores the commands' packages take turns. No limit or assertion changed. Nobody else has checked this change.

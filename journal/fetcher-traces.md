@@ -56,6 +56,30 @@ The fetcher has more rules than before, and not fewer.
 **So the second run failed.** Both paused processes had ended without a line in their logs or a byte on their links, which points to a signal from outside. The cause was not found, and the target was not run again.
 A cluster of 10 dealers, run to see their exit codes, had both survive the pause and return within the limits. No run shows a gain on real processes, whose batches here were too small for the causes above.
 
+### After the fix of bug 255
+
+**`make test-narrow` ran at 92bdb308, and failed.** Its 192 nodes had four cores, and three at the end, on a machine with a load of over 500 whose syncs took seconds.
+At the load's last report, 444 of its 10,000 trades were saved. So the backlog was 0.6 MB where it is usually 3.3, and both limits shrank with it: the bytes allowed were 1.2 MB.
+
+| Case | Time, and that allowed | Taken in |
+|---|---|---|
+| 250 KB/s, a killed and a paused standby | 13 and 9 s of 17 | **1.4** and 0.9 MB |
+| 250 KB/s, a killed dealer | **18 s** of 17 | **2.2 MB** |
+| 1 MB/s, a killed and a paused standby | 11 and 11 s of 12 | 1.1 and 1.0 MB |
+| 1 MB/s, a killed dealer | **14 s** of 12 | **2.3 MB** |
+
+We guess that a restart's fixed bytes, and a slow start on starved cores, outweigh so small a backlog. That was not traced. A run on 16 cores had its full load, and **failed** for another reason: [bug 261](bugs/261-queued-copies-are-rebuilt.md).
+
+To see whether [that fix](bugs/255-a-fast-link-passed-for-narrow.md) does harm, each case then ran with it and without it, side by side, three times. That cluster had 66 nodes and 22 seats, in memory on three cores, and saved its 300 trades a second.
+The backlogs were 3.0 to 3.3 MB. This is a diagnosis on a smaller cluster, and no substitute for the target.
+
+| Nine nodes in each cell | With the fix | Without it |
+|---|---|---|
+| 250 KB/s, with 46 to 50 s allowed | 14 to 18 s, 3.5 to 4.5 MB | 13 to 19 s, 3.3 to 4.7 MB |
+| 1 MB/s, with 19 or 20 s allowed | 5 to 6 s, 3.4 to 4.4 MB | 5 to 8 s, 3.4 to **6.8 MB** |
+
+All 18 nodes with the fix met both limits. One without it took in too much.
+
 ## Size
 
 Lines are those of `wc -l`, without tests and `doc.go`. A named duration is a constant whose definition holds a unit of package `time`.

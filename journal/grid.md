@@ -220,7 +220,7 @@ Settlement fell 36 s behind, and caught up 40 s after the overload. Gateways mak
 **Archives lower the number.** Ten operators had volumes of 262,144 trades, a quarter of the default, so that five would be packed in the run. Each machine had its own folder for each operator, on its nodes' disk, so nearly every node wrote its own copy, as it would not to a shared bucket.
 Standbys took 3.6 ms a trade, against 1.6, and the median rose from about 330 to 600 ms once the first volume was due. No volume was old enough to drop. The packing was not profiled.
 
-**`dead_third` follows the slowest of the 43.** It saved 17,700 a second. The slowest dealer that was looked at sat alone on a machine that lost two of its four cores. That is worse than the seventh cluster's 19 s, and the two cannot be compared.
+**`dead_third` follows the slowest of the 43.** It saved 17,700 a second. The slowest dealer that was looked at sat alone on a machine that lost two of its four cores, but [a later reading](grid-tails.md) found four on one machine whose records were not fetched. That is worse than the seventh cluster's 19 s, and the two cannot be compared.
 
 **`siege` is worst around its handover,** at 4 s. Before second 90, single seconds had a p99 of up to 2.5 s.
 
@@ -229,3 +229,113 @@ Standbys took 3.6 ms a trade, against 1.6, and the median rose from about 330 to
 **`burst` got worse:** its three bursts had a p99 of 1.9, 3.4 and 4.1 s, and 3,520 attempts were refused as `overloaded`. The seventh cluster's slowest trade took 3.1 s. The rules for refusals and detours changed in between, and are the first suspects.
 
 **`lockers` missed with no late load machine.** The lab does not record the longest row of liars. The longest gap between blocks, 1.5 s, bounds what one cost.
+
+## The question of the twelfth cluster, written before it
+
+In `dead_third` the slowest dealer got 0.85 of a core, on a starved machine whose standbys took 0.48 more. Does the ledger keep up if standbys give way to a dealer on their machine, and do winners then still take their seats in time?
+One machine has no host that starves a few dealers, and no tunnel. Each workload runs with and without that on the same machines, with profiles of the dealers.
+
+## The twelfth cluster
+
+It ran e425284 on 83 machines, none of them chosen, and took 84 core-hours. No check found a violation, and no read failed.
+
+| Workload | Standbys | Saved | Median, ms | Worst p99, ms | Late, ms |
+|---|---|---|---|---|---|
+| [`dead_third`](reports/many-machines/twelfth-dead-third.json) | As they are | 86.7% | 7,402 | endless | 3,353 |
+| [`dead_third`](reports/many-machines/twelfth-dead-third-nice.json) | Nice 10 | all | 3,321 | 50,824 | 3,038 |
+| [`two_handovers`](reports/many-machines/twelfth-two-handovers-nice.json) | Nice 10 | all | 390 | 10,319 | 5,974 |
+| [`two_handovers`](reports/many-machines/twelfth-two-handovers.json) | As they are | all | 409 | 1,482 | 215 |
+
+**Both differences came from the hosts.** In `dead_third` one machine with two dealers set the pace. It lost 2.4 of its four cores in the first run and 1.3 in the second, and took in 57 MB for each second of CPU in both.
+In the third run a load machine was late from the start. [Standbys' priority](standby-priority.md) has the verdict.
+
+## The question of the thirteenth cluster, written before it
+
+Proposers that time out are now passed over, a quiet gateway takes a burst, repairs and packing are paced, and a handover's notes go to fewer dealers. Each was shown in simulation or on one machine.
+Do `lockers`, `burst`, `two_handovers` and `siege` gain at full size, while there is time to take a change out? Archives run with a shared bucket, as the guide sets them up, since a folder on each machine made every node write its own copy.
+
+## The thirteenth cluster
+
+It ran cc08dda, with 18 machines for the load, and took 129 core-hours. The six machines of 96 that lost most to their hosts were given back. The draw put four dealers on each of two machines.
+Every trade was saved, no check found a violation, and no read failed. `siege` was given up, to spend its time on `lockers`.
+
+| Workload | Median, ms | Worst p99, ms | Slowest, ms | Late, ms | Longest gap, ms |
+|---|---|---|---|---|---|
+| [`lockers`](reports/many-machines/thirteenth-lockers.json) | 5,945 | 18,660 | 24,288 | 289 | 9,175 |
+| [`burst`](reports/many-machines/thirteenth-burst.json) | 1,154 | 3,126 | 3,164 | 957 | 323 |
+| [`two_handovers`](reports/many-machines/thirteenth-two-handovers.json) | 402 | 1,025 | 1,481 | 6 | 466 |
+| [`lockers`, on e425284](reports/many-machines/thirteenth-lockers-before.json) | 926 | 6,372 | 10,015 | 431 | 3,239 |
+| [`lockers` again](reports/many-machines/thirteenth-lockers-2.json) | 2,935 | 8,913 | 11,669 | 154 | 6,652 |
+| [`peak` with a shared bucket](reports/many-machines/thirteenth-peak-bucket.json) | 314 | 566 | 1,072 | 7 | 215 |
+
+**Passing over proposers made `lockers` worse,** twice, on either side of a run without it. It had gained in the simulator.
+
+**Archives in a shared bucket do not lower the number.** Ten operators had volumes of 262,144 trades. One Versity Gateway on an eight-core machine took 8.4 GB in 513 objects. No volume was old enough to drop.
+
+**`burst` is back at the seventh cluster's figure,** with 24 refusals where the eleventh had 3,520. **`two_handovers`** fell from 1.5 to 1.8 s on other clusters to just over 1 s.
+
+## The question of the fourteenth cluster, written before it
+
+What does each workload give on the final code, without the bench for proposers? The members' one detour has never run with 40,000 of them, and settlement's way round a slow gateway only in simulation, so `twice_peak` matters most.
+`dead_third`, `lockers` and `siege` also run with one dealer a machine, to tell the ledger's misses from those of four dealers on four cores.
+
+## The fourteenth cluster
+
+It ran the system of 4e1e733, with 18 machines for the load, and took 305 core-hours. Of 98 machines, the eight that lost most to their hosts were given back unused.
+Every trade was saved, no check found a violation, and no read failed. These are all its runs, in order. *Row* is the longest row of faulty proposers' turns.
+
+| Workload | Median, ms | Worst p99, ms | Slowest, ms | Late, ms | Longest gap, ms | Settlement lag, ms | Row |
+|---|---|---|---|---|---|---|---|
+| [`peak`](reports/many-machines/fourteenth-peak.json) | 267 | 499 | 971 | 6 | 166 | 1,635 |  |
+| [`peak` with a shared bucket](reports/many-machines/fourteenth-peak-bucket.json) | 286 | 5,548 | 9,991 | 1,377 | 221 | 1,186 |  |
+| [`twice_peak`](reports/many-machines/fourteenth-twice-peak.json) | 1,288 | 3,344 | 5,141 | 172 | 899 | 2,993 |  |
+| [`siege`](reports/many-machines/fourteenth-siege.json) | 917 | 4,577 | 14,869 | 13 | 1,443 | 1,601 | 5 |
+| [`two_handovers`](reports/many-machines/fourteenth-two-handovers.json) | 319 | 852 | 1,466 | 11 | 441 | 604 |  |
+| [`burst`](reports/many-machines/fourteenth-burst.json) | 1,148 | 1,705 | 1,815 | 1,059 | 221 | 983 |  |
+| [`complaint_storm`](reports/many-machines/fourteenth-complaint-storm.json) | 299 | 655 | 1,351 | 7 | 335 | 803 |  |
+| [`slow_dealer`](reports/many-machines/fourteenth-slow-dealer.json) | 300 | 624 | 919 | 5 | 352 | 606 | 1 |
+| [`lockers`](reports/many-machines/fourteenth-lockers.json) | 617 | 1,885 | 2,526 | 24 | 1,013 | 1,240 | 4 |
+| [`dead_third`](reports/many-machines/fourteenth-dead-third.json) | 3,561 | 57,352 | 65,573 | 12,328 | 1,403 | 1,068 | 4 |
+| [`peak` again](reports/many-machines/fourteenth-peak-2.json) | 280 | 740 | 1,264 | 4 | 166 | 1,904 |  |
+| [`siege`, whole pools](reports/many-machines/fourteenth-siege-whole-pools.json) | 364 | 1,449 | 4,926 | 6 | 554 | 1,198 | 4 |
+| [`dead_third`, whole pools](reports/many-machines/fourteenth-dead-third-whole-pools.json) | 543 | 1,255 | 1,504 | 5 | 546 | 702 | 5 |
+| [`lockers`, whole pools](reports/many-machines/fourteenth-lockers-whole-pools.json) | 406 | 1,274 | 1,543 | 12 | 1,007 | 720 | 4 |
+
+**These machines were better than the eleventh cluster's,** so not every gain is the code's. Ordering has not changed since, and `lockers` went from 3.1 to 1.9 s. The same ordering gave 6.4 s on the thirteenth.
+
+**The run with a bucket measured one load machine.** That lost 57% of its CPU, and began trades up to 5.2 s late from second 3 to second 28. The first volume was not due until second 18.
+Afterwards, of every fourth second, the worst had a p99 of 554 ms. Archives added 0.27 ms a trade to the standbys and 0.05 to the dealers, and the bucket took 8.4 GB.
+
+**At twice the peak it saved 39,320 a second,** and settlement stayed within 3 s. The very first 10 s of the overload had 33,086, which is 75% of the best window's 43,937, while the trades in flight grew. The worst later 10 s had 35,258, or 80%.
+The p99 was under 1 s a second after the end. The members' new detour did no harm here, but no trade was refused, so it was hardly tried. `dead_third` tried it more.
+
+**`siege` is worst from second 30 to 90,** while its dealers are dead or slow, and no longer after its handover. Spares then take the dealers 0.1 to 0.2 s a batch.
+
+**`dead_third` saved 14,600 a second.** The 35 live dealers whose records we have acknowledged within 162 ms on average, and gateways waited 1.1 s, so it followed one of the other eight.
+
+**With one dealer a machine, all three met 2 s,** on the same machines. So what `siege` and `dead_third` lack is CPU where dealers share four cores. That layout also keeps the standbys' traffic off the tunnel.
+
+## The question of the fifteenth cluster, written before it
+
+A member now asks for no further proof while one is overdue, and settlement's calls take no turn at a gateway. Both are on every trade's path, and neither has met 40,000 clients.
+Does `twice_peak` keep 80% in its first 10 s, and do `peak` and the fault workloads lose nothing? The last run with a bucket measured a starved load machine, so it is repeated.
+
+## The fifteenth cluster
+
+It ran daceb98, laid out as the fourteenth, and took 193 core-hours. **Its processors had no AVX-512,** and dealers and clients took twice the CPU for a trade. No check found a violation, and no read failed. These are all its finished runs, in order.
+
+| Workload | Saved | Median, ms | Worst p99, ms | Late, ms | Settlement lag, ms | Dealers' and clients' µs a trade |
+|---|---|---|---|---|---|---|
+| [`peak`](reports/many-machines/fifteenth-peak.json) | all | 668 | 1,385 | 91 | 1,136 | 3,184 and 4,095 |
+| [`twice_peak`](reports/many-machines/fifteenth-twice-peak.json) | 96.7% | 4,835 | endless | 87,437 | 4,418 | 3,380 and 3,753 |
+| [`peak` with a shared bucket](reports/many-machines/fifteenth-peak-bucket.json) | all | 711 | 1,606 | 46 | 7,392 | 3,313 and 4,142 |
+| [`siege`](reports/many-machines/fifteenth-siege.json) | 94.1% | 4,002 | endless | 64,398 | 3,774 | 4,329 and 4,838 |
+| [`peak`, on 4e1e733](reports/many-machines/fifteenth-peak-before.json) | all | 640 | 10,173 | 4,924 | 1,342 | 3,161 and 4,091 |
+| [`peak` again](reports/many-machines/fifteenth-peak-2.json) | all | 649 | 9,612 | 6,357 | 1,665 | 3,181 and 4,079 |
+
+**The doubled cost is the machines', and not the code's.** 4e1e733 took 1,703 and 1,969 µs on the fourteenth cluster, and here the same as daceb98, within 1%. In that pair, hosts took 29 to 40% of some load machines, which explains both p99s; so the pair could hide a small change in the tail.
+
+**Without AVX-512 this grid is too small for its peak.** Its best 10 s had 25,607 trades a second, so `peak` uses about 80% of it. Twice the peak did not collapse it, but the busiest members' backlog outlasted the run. `siege` saved 14,349 a second.
+
+**The question is only half answered.** `twice_peak` and `siege` have no run of the old build here, and the first 10 s of the overload were not worked out. The other fault workloads were dropped, since they would have measured the processors. Settlement's 7.4 s with a bucket was not traced.
+The cluster's start named the missing instructions, and it should have been given back then.

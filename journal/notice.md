@@ -118,3 +118,5 @@ The runs with handovers saved every trade, with no violation. For the others, th
 The worst second was in the second handover's Keying each time, with a p99 of 1.9 to 3.3 s. The closings gave 1.3 to 2.1 s. The machine was 84 to 87% busy with a run queue of about 270, so the rest is probably the CPU that nodes and controllers share. No lower rate was tried.
 
 **The median did not come back between the handovers.** It stayed near 750 ms for those 10 s, against 300 before. In the shorter runs the beat stayed at 400 ms after the closing while controllers were still learning the committee, so this may be the price of keeping it. How long it lasts was not measured.
+
+[A later entry](after-a-handover.md) traces it, and the stall in Keying.

@@ -330,3 +330,12 @@ So one spell of two to four seconds at 1.0 to 1.3 s fails the run. Each of the t
 Run 17 was meant to find a rate that holds. It was the first on a fresh machine with a busy host, and its load sent up to 2 s late. That may explain its miss, but we did not repeat it.
 
 **The fault workloads** each ran once on such a machine, and [all passed](earlier-figures.md#faults-on-one-machine). `siege` has the least room. Its worst seconds are just before its second change of epoch.
+
+## At 4e1e733
+
+The builds took turns on one fresh EPYC without IFMA, with the whole of `peak`. Every trade was saved and settled, with no violation. The ratio is still about 1.33, against the aim of 1.75.
+
+| Commit | Trades a second | Worst p99 of three runs, ms | CPU a trade, ms |
+|---|---|---|---|
+| 8315baf | 3,600 | 1,552; **866**; 1,011 | 7.4; 6.8; 6.9 |
+| 4e1e733 | 4,800 | 1,554; **741**; **834** | 5.4; 5.2; 5.3 |

@@ -72,6 +72,7 @@ func (p *play) archivesAway() {
 
 // spoilArchives spoils the archives of as many operators as have at most f seats together. The first is emptied, and its
 // nodes are wiped. In the others a bit flips in every file. Every trade must still be read, and those nodes must be ready again.
+// The first operator then labels its folder again, so that in later scenes its nodes too depend on their archive.
 func (p *play) spoilArchives() {
 	p.awaitDrops()
 	status, _ := p.status()
@@ -100,6 +101,7 @@ func (p *play) spoilArchives() {
 	b.undo()
 	p.requireSaving("P56")
 	p.requireHistory("B2 B7 B17 P55 P56")
+	check(os.WriteFile(filepath.Join(folders[0], "sealed-archive"), nil, 0o600))
 	p.record.end(e, nil)
 }
 

@@ -84,6 +84,10 @@ func TestFaults(t *testing.T) {
 			if heals := f.Kind == workload.Partition || f.Kind == workload.PowerLoss; heals != (f.ResumeMs != nil) {
 				t.Errorf("resume_ms is %v after %s", f.ResumeMs, f.Kind)
 			}
+			// No seat has two turns in a row, and in eight seconds each has one.
+			if row := r.LongestRow; name == "kill a dealer" && (row == nil || row.Turns != 1 || row.Kinds[workload.Kill] != 1) {
+				t.Errorf("beside one dead dealer, the longest row is %+v", row)
+			}
 			if strings.Contains(c.faults, handOver) && len(r.Handovers) == 0 {
 				t.Error("the report has no handover")
 			}

@@ -17,8 +17,8 @@ import (
 )
 
 // Four honest dealers are split two and two. The gateway and the operator still reach them all.
+// It runs alone, because its nodes share this process, and must answer within the command's own timeouts.
 func TestStatusDoesNotSayYesThroughAPartition(t *testing.T) {
-	t.Parallel()
 	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
 	check(t, err)
 	defer cluster.Close()

@@ -7,12 +7,12 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 )
 
-// outOfRoom returns an error for members if dealers' full disks leave no quorum to take a trade, and otherwise nil.
-// That takes more than f dealers that are full or out of reach, so liars alone cannot bring it about.
-func (e *epoch) outOfRoom() error {
+// outOfRoom returns an error for members if the dealers whose disks were full at or after a time leave no quorum to take
+// a trade, and otherwise nil. That takes more than f dealers that are full or out of reach, so liars alone cannot bring it about.
+func (e *epoch) outOfRoom(since time.Time) error {
 	var full quorum.Seats
 	for seat, d := range e.dealers {
-		if d.full.Load() {
+		if at := d.fullAt.Load(); at != nil && !at.Before(since) {
 			full.Add(seat)
 		}
 	}
@@ -23,15 +23,18 @@ func (e *epoch) outOfRoom() error {
 		"saving resumes when the operators make room", full.Len())
 }
 
-// giveUpIfOutOfRoom stops repeating deliveries, so that members are told in seconds and not when their
-// batches expire. A new batch is still sent once, which shows when there is room again.
+// giveUpIfOutOfRoom recalls the batches that have met too many full disks, so that members are told in seconds and not
+// when those expire. A batch is given up at every dealer or at none, or it could be left waiting for one that hangs.
+// Earlier refusals do not count against a new batch, which so shows when there is room again.
 func (e *epoch) giveUpIfOutOfRoom() {
-	if e.outOfRoom() == nil {
+	if e.outOfRoom(time.Time{}) == nil {
 		return
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, s := range e.shipments {
-		s.stopTrying()
+		if !s.quorumAcked.Load() && e.outOfRoom(s.sent) != nil {
+			s.recall()
+		}
 	}
 }

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -28,7 +30,7 @@ func (n *fullDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, reque
 func TestSavingResumesAfterFullDisksBesideADeadDealer(t *testing.T) { resumeAfterFullDisks(t, dead) }
 
 func TestSavingResumesAfterFullDisksBesideADealerThatHangs(t *testing.T) {
-	knownbug.Fails(t, 234, `after there was room again: overloaded`, func(t *testing.T) { resumeAfterFullDisks(t, paused) })
+	resumeAfterFullDisks(t, paused)
 }
 
 func resumeAfterFullDisks(t *testing.T, first mood) {
@@ -50,6 +52,44 @@ func resumeAfterFullDisks(t *testing.T, first mood) {
 		}
 		for _, wait := range earlier {
 			_, _ = wait()
+		}
+	})
+}
+
+// farDisks are dealers that take a second to answer a delivery, and of whom so many of the last have no room.
+type farDisks struct {
+	*fakeDealers
+	full atomic.Int32
+}
+
+func (n *farDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Deliver && !follow.Sleep(ctx, time.Second) {
+		return nil, ctx.Err()
+	}
+	if m == remote.Deliver && slices.Contains(n.Signing[len(n.Signing)-int(n.full.Load()):], to.Key) {
+		return nil, code.NoRoom
+	}
+	return n.fakeDealers.Call(ctx, to, m, request)
+}
+
+// The second batch is sent while the gateway takes three disks for full, although only one still is.
+// It must reach the two that have room, and be repeated to the third, because the fourth dealer hangs.
+func TestABatchIsSavedWhileFullDisksGetRoomOneByOne(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		dealers := &farDisks{fakeDealers: r.fakeDealers}
+		client := r.startGatewayOn(dealers)
+		r.set(paused, 0)
+		dealers.full.Store(3)
+		if _, err := r.submit(client, 0, r.split(r.draft(0)))(); err == nil || !strings.Contains(err.Error(), "disks are full") {
+			t.Fatalf("on full disks, the member is told: %v", err)
+		}
+		dealers.full.Store(1)
+		saved := r.submit(client, 1, r.split(r.draft(1)))
+		time.Sleep(4 * time.Second)
+		dealers.full.Store(0)
+		roomAt := time.Now()
+		if _, err := saved(); err != nil || time.Since(roomAt) > 3*time.Second {
+			t.Errorf("%v after a quorum had room: %v", time.Since(roomAt), err)
 		}
 	})
 }

@@ -73,6 +73,10 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	node := remotetest.Dealer{Ledger: n.State.Ledger, Blocks: n.Blocks}
 	lie, later := n.lie.Load(), n.later.Load()
 	switch {
+	case n.serve != nil && m.ID == remote.ReadList.ID: // a dealer leaves out what it would refuse
+		var queries read.QueryList
+		err := wire.Unmarshal(request, &queries)
+		return wire.Marshal(new(make(read.AnswerList, len(queries)))), err
 	case n.serve != nil && (m.ID == remote.Lookup.ID || m.ID == remote.Read.ID || m.ID == remote.ReadPast.ID || m.ID == remote.Committee.ID):
 		if to.Key != n.liar {
 			follow.Sleep(ctx, 80*time.Millisecond)

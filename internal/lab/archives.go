@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/volume"
 )
@@ -21,9 +22,10 @@ func (e *Experiment) measureArchives(ctx context.Context, run *report.Run) error
 	c := e.Cluster
 	for range 12 {
 		var trades uint64
+		var spread time.Duration
 		for _, p := range c.Nodes() {
 			if last := volume.ReadCatalogue(disk.OS, filepath.Join(c.DataDir(p), node.HistoryDir)).Last(); last != nil {
-				trades = max(trades, last.EndPosition-1)
+				trades, spread = max(trades, last.EndPosition-1), archiver.Spread(last.Trades())
 			}
 		}
 		if trades == 0 {
@@ -34,7 +36,7 @@ func (e *Experiment) measureArchives(ctx context.Context, run *report.Run) error
 			return err
 		}
 		run.ArchivedBytes, run.ArchivedTrades = size, trades
-		follow.Sleep(ctx, archivePause)
+		follow.Sleep(ctx, archivePause+spread)
 	}
 	return ctx.Err()
 }

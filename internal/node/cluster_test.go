@@ -257,7 +257,7 @@ func (c *cluster) whole(nodes ...devnet.Process) {
 	for _, p := range nodes {
 		c.until(p, "held everything", func(s *remote.StatusReply) bool { return s.Trades == uint64(len(want)) && s.Missing == 0 })
 		var got []string
-		ok(c.t, follow.Order(c.ctx, c.Remote(p), c.Genesis, func(position uint64, id share.ID) error {
+		ok(c.t, follow.OrderTo(c.ctx, c.Remote(p), c.Genesis, follow.Tip{}, func(position uint64, id share.ID) error {
 			got = append(got, fmt.Sprintf("%6d %v", position, id))
 			return nil
 		}))

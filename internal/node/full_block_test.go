@@ -87,7 +87,7 @@ func TestAStreamPassesTheFullestBlockThroughADistantGateway(t *testing.T) {
 	c.save(1)
 	c.save(1)
 	fullest := 0
-	ok(t, follow.Walk(c.ctx, c.Remote(c.Nodes()[0]), c.Genesis, func(b *ledger.Block, _ []*batch.Manifest) error {
+	ok(t, follow.WalkPast(c.ctx, c.Remote(c.Nodes()[0]), c.Genesis, 0, func(b *ledger.Block, _ []*batch.Manifest) error {
 		fullest = max(fullest, len(b.Body.Entries))
 		return nil
 	}))

@@ -21,8 +21,10 @@ func (rp *replica) joinIfEmpty() error {
 	if err := rp.store.Close(); err != nil {
 		return err
 	}
+	_, _, ofGenesis := rp.now().Registry.Node(rp.self)
 	_, err := join.Run(rp.ctx, join.Config{
 		Genesis: rp.Genesis, Network: rp.Network, Seeds: rp.Seeds, Log: rp.Log, FS: rp.FS, Dir: rp.FS.PathJoin(rp.Dir, HistoryDir), Held: rp.before.Height,
+		Founding: ofGenesis && rp.before.Height == 0 && !rp.before.Unsure,
 	})
 	if err != nil {
 		return err

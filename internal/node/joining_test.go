@@ -46,7 +46,7 @@ func (w falseWitness) Handle(m peer.Method, h peer.Handler) {
 	})
 }
 
-// A replayWatch notes whether a node asks for the first block, as only a replay does.
+// A replayWatch notes whether a node asks for the first block, as only a replay does. An archive's refill asks in the lane for repairs.
 type replayWatch struct {
 	peer.Network
 	replayed *atomic.Bool
@@ -54,7 +54,7 @@ type replayWatch struct {
 
 func (w replayWatch) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	var r remote.BlocksRequest
-	if m.ID == remote.Blocks.ID && wire.Unmarshal(request, &r) == nil && r.Height == 1 {
+	if m.ID == remote.Blocks.ID && m.Lane == remote.Blocks.Lane && wire.Unmarshal(request, &r) == nil && r.Height == 1 {
 		w.replayed.Store(true)
 	}
 	return w.Network.Call(ctx, to, m, request)

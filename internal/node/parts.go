@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -35,6 +36,7 @@ type process struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	running tasks
+	pacer   *pacer.Pacer // of all background work
 
 	room     room
 	readOnly *readOnly // nil unless the node runs on an overlay
@@ -92,7 +94,8 @@ type server struct {
 	recalling    *slots // for dealers and gateways that read what the store has dropped
 	replaying    *slots // for others that do
 
-	supplied [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
+	supplying *pacer.Queue                   // for the repairs that have their slots
+	supplied  [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
 }
 
 // A follower moves the replica's tip, and fetches the blocks and manifests that it lacks.
@@ -170,16 +173,18 @@ type node struct {
 }
 
 func newNode(self sign.PublicKey) *node {
-	r := &replica{process: &process{self: self}}
+	r := &replica{process: &process{self: self, pacer: pacer.New()}}
 	r.floor.Store(&floor{certain: true})
 
 	n := &node{replica: r}
 	n.sources = &sources{replica: r, plan: newPlan(self), lookout: newLookout(self), fetcher: fetch.New(self, random.New())}
+	n.sources.fetcher.SetPace(r.pacer.Queue())
 	n.rotation = &rotation{replica: r}
 	n.server = &server{
 		replica:     r,
 		lookingBack: newSlots(lookBackSlots),
-		repairing:   newSlots(repairSlots()),
+		repairing:   newSlots(r.pacer.Turns()),
+		supplying:   r.pacer.Queue(),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		recalling:   newRationedSlots(coldSlots, coldTurns),
 		replaying:   newRationedSlots(outsiderSlots, outsiderSlots/2),

@@ -116,7 +116,7 @@ func TestRepairsLeaveRoomForALiveBatchsSpares(t *testing.T) {
 			repairs.Go(func() { network.handlers[remote.Columns](t.Context(), n.caller(seats[1+i%3].Key), id[:]) })
 		}
 		synctest.Wait()
-		if reads := int(fs.reads.Load()); reads == 0 || reads > repairSlots() {
+		if reads := int(fs.reads.Load()); reads == 0 || reads > n.pacer.Turns() {
 			t.Errorf("%d repairs are read at once", reads)
 		}
 

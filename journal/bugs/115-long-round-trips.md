@@ -4,6 +4,8 @@
 
 **Found by.** An independent review of the fixes of bugs 71 and 72, in the simulator of catch-up. It rejected two quick fixes, of which no record was kept.
 
+**The last expected failure** takes 19.2 s where 13.2 are allowed, and 14.2 s with no window at all: [the attempt](../committees-on-one-scheduler.md#a-long-and-fast-link).
+
 **Fourth fix.** A node whose round trip was 1 s or more never caught up, and after a restart it never voted again. It now does, up to 1.5 s at least: [the causes and figures](../round-trips-over-a-second.md). `TestADealerWhoseSendsTakeASecondCatchesUp` and `TestANodeKeepsUpOnceItsLinkHasBecomeVeryLong` failed before.
 
 **Third fix.** `TestCatchingUpOverALongAndFullLinkBesideLiars` and `TestAFarNodeRebuildsBesideASlowMate` now pass with their limits and seeds unchanged. `TestANodeWithNoConnectionsFillsALongAndFastLink` is still expected to fail, and no real process was run over a long link. [The journal](../fetcher-traces.md) has the figures. The rest of this page is from before that.

@@ -37,3 +37,15 @@ The crowd of 200 TypeScript submits returned 9.5 and 10.0 s late before the seco
 The tester also compared the two crowd tests, on four changes that undo parts of the fix. At first the new test caught three. It missed a late split that was then dropped, with which the old test was 0.9 and 1.4 s late. With the tables that panic it catches that too, and it passed 20 runs. It cannot see other costly work, since computing takes no simulated time.
 
 A second tester repeated this at 0b14e59, and found bug 179 too. The crowd was at most 143 ms late in 5 runs, and 2.3 s late in one that shared its processors with 100 nodes that were starting. Under 15 kills and pauses, settlement had all 5,940 trades with a receipt, and no Go call was over 0.4 s late. The crowd test caught the three changes that were tried again.
+
+**The test of the third fix was wrong.** It failed once in CI, on a slow day, and the message was not kept. On crowded cores under the race detector, with `GOMAXPROCS` at 32, it was 78 to 851 ms late at e04b9395 and 81 to 927 ms at c2919bd1, over its limit in 5 and 6 runs of 10. So nothing had regressed. It had two faults. It counted time in which the process had no processor. And it built the splitter before it went down to one processor, so that the machine's 32 cores gave it 32 slots: 34 to 96 splits passed a late call, where 1 to 4 do with one slot.
+
+It now counts the process's CPU time, and allows what 100 splits cost in the same run, which was 155 to 380 ms. A count of splits would have missed other costly work. The splitter has four slots on every machine, which these single crowds decided:
+
+| Slots | Lateness with the fix, in splits' worth | Without its yield |
+|---|---|---|
+| 1 | 20 to 38 | Fails in 2 runs of 8 |
+| 4 | 21 to 45 | Fails in 7 of 8 |
+| 32 | 36 to 86 | Fails in 5 of 5 |
+
+One crowd in 96 still came to 91 splits' worth, probably through page faults, so the test takes the median of nine. That was 16 to 25 in 10 runs. It fails without the fix, and without the yield alone. With the yield and unlimited slots, a call now and then waits behind the whole crowd. A second reader found that the old test saw this in 3 runs of 11 (and in none of 5 earlier ones), and that the median hid it. So the worst crowd is bounded too, at 300 splits' worth. That fails 1 run of 12 with unlimited slots, and with the fix the worst of 270 crowds came to 38. A wait that uses no CPU is left to `TestACrowdOfSavesKeepsItsDeadline`, which allows none.

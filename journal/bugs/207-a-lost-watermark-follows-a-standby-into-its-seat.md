@@ -2,7 +2,7 @@
 
 **Status: open.**
 
-**Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials. After the cure was taken out, 661489000003 showed it again, of 78.
+**Found by.** `make storms` at new seeds: 169458000064 and 169458000203, of 236 trials. After the cure was taken out, 661489000003 showed it again, of 78, and so did 805502000035 and 284850000207, of 416 that could have slow disks. In the last, the loss befell a dealer two epochs earlier.
 
 **How it showed.** Two of seven dealers were silent, and nothing was saved in ten minutes. A third had no vote, although the trial did not count it as faulty.
 Neither story was kept. Each plan failed twice more when it was repeated, and three of those stories were read.
@@ -27,6 +27,12 @@ The runbook spoke only of more than 21 such dealers, and not of their sum with t
 A node that is unsure cannot offer, so it is seated as a late winner, and votes with a key from its key file. That file notes the epoch before the first vote. If it had the seat's key and no such note, the node began its watermark afresh, counted itself in its survey, and voted.
 That is sound while the key file is current. But a winner that has voted, and is then restored from a backup that leaves out `key.mark`, starts from the very bytes of one that has never voted. Only other dealers can tell the two apart, and beside f silent ones no honest witness need be in reach, as in [bug 97](97-whole-machine-rollback.md).
 So one must choose between a halt in the first case and a second signature in the other. The halt ends when any one dealer returns. The fork is for good.
+
+Three more designs were considered later, on paper, and each meets the same two cases.
+
+- **Have the others say what it has signed.** The 2f in reach may be f liars and f honest dealers that never saw its vote.
+- **Let a late winner vote only once a block has its offer,** so that the ledger shows that it has not voted. Beside f silent dealers that block needs its vote, so every late winner would then halt saving.
+- **Date the loss, and vote in epochs that began later.** Safety would then rest on the node's clock, which a restored machine can bring back from the past.
 
 A dealer that loses its watermark after its offer abstains too, and the threat model counts it, as the storms always did.
 

@@ -14,5 +14,6 @@ Pages of blocks and dealers' answers had the same fault as parts of manifests, a
 
 **Cost.** A member cannot tell these liars from a ledger that is overloaded. There a stream now tries up to twelve gateways in its minute, where its tokens allowed about six, and each only as often as that asks. No scene of overload was run with many streams.
 Saves, single reads and rosters keep the old rule, since all 40,000 members make those at once. So each such liar beyond the third still costs them 24 s.
+[One detour](../one-detour.md) later replaced this rule for pages and dealers' answers, and covers saves and single reads too. Parts of manifests keep it.
 
 **Tests.** `TestManyGatewaysThatPleadOverloadDoNotEndAStream` failed in all four cases without the fix. `TestAStreamAsksGatewaysThatAreAllFullOnlyWhenTheySay` bounds the cost.

@@ -1,6 +1,6 @@
 # 237. Beside two lying gateways, a member's only token goes to a call that is out of time
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** The promise check, at 653d9eb7, with 64 dealers and seed 1799423538, in the scene `lying-gateways`.
 
@@ -11,7 +11,9 @@ P32 promises that lying gateways cannot hold a controller. No answer was wrong, 
 Only the first of the calls that are queued behind closed windows looks for it, and that call has waited longest. It times out before the honest gateway answers, so the member learns nothing and waits another 24 s.
 The record lacks attempts and balances, so this rests on the calls' errors and on a test with the same symptom.
 
-**Test.** `TestAMembersOnlyTokenGoesToATradeWithTimeToUseIt` is expected to fail.
+**Fix.** [A member has one detour](../one-detour.md), which outlasts its calls. If it is served nothing, the detour moves to another gateway every 5 s without a token.
+
+**Tests.** `TestAMembersOnlyTokenGoesToATradeWithTimeToUseIt` failed without the fix, and so did most cases of `TestGatewaysThatPleadOverloadHoldAMemberForATurnEach`.
 
 ## A partial cure, not taken
 

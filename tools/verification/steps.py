@@ -109,6 +109,8 @@ def judge(work: str) -> int:
     with open(f"{work}/crosscheck.json", "w") as verdict:
         failed = subprocess.run(["python3", f"{HERE}/crosscheck.py", "judge", work, f"{work}/timetable.json", f"{work}/lab.json"], stdout=verdict).returncode
     lab = load(f"{work}/lab.json")
-    print(f"{lab['saved']} of {lab['due']} saved; slowest erasures:", *(e["slowest_ms"] for e in lab.get("erasures") or []))
+    print(f"{lab['saved']} of {lab['due']} saved")
+    for what, figure in ("keys", "slowest_secrets_ms"), ("key shares, with their 10 s of grace", "slowest_ms"):
+        print(f"slowest erasures of {what}, in ms:", *(e[figure] for e in lab.get("erasures") or []))
     print(*load(f"{work}/crosscheck.json")["failed"], "FAILED" if failed else "PASSED", sep="\n")
     return failed

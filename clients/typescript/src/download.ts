@@ -35,7 +35,9 @@ export interface Downloader {
   keep(roster: Roster, wanted: RosterRef[]): void;
 }
 
-function pullBudget(budget: RetryBudget): PullBudget {
+export const pullIntervalMs = (budget: RetryBudget) => Math.min(budget.promptMs, INTERVAL_MS);
+
+export function pullBudget(budget: RetryBudget): PullBudget {
   return {
     pay: (stalled, now) =>
       budget.take(0, now) ? "token" : stalled && budget.trickle("listing", 4 * budget.promptMs, now) ? "free" : "denied",
@@ -63,7 +65,7 @@ export class Download {
   #progress?: { bytes: number; from: Gateway };
 
   constructor(private readonly member: Downloader) {
-    this.#intervalMs = Math.min(member.budget.promptMs, INTERVAL_MS);
+    this.#intervalMs = pullIntervalMs(member.budget);
     const missing = (gateway: Gateway) => this.#offers.get(gateway)?.target.missing() ?? [gateway];
     this.#transfer = new Transfer<Gateway, Piece | Gateway>(this.#intervalMs, pullBudget(member.budget), missing, performance.now());
   }

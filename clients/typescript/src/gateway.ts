@@ -85,10 +85,11 @@ export class Gateway {
     const { submit, lookup, committee, blocks, read, registry, tip, roster } = fallback ? this.#fallback : this.#client;
     return {
       gateway: this.name,
+      signal,
       checkTime,
       submit: call(submit),
       lookup: call(lookup),
-      committee: call(committee),
+      committee: large(committee),
       blocks: large(blocks),
       read: large(read),
       registry: large(registry),

@@ -3,7 +3,7 @@
 
 import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
 import { DECLINED } from "./gateway.js";
-import { isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
+import { AGAIN, DETOUR_TURN, isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
 import { SealedError } from "./wire.js";
 
 export interface Policy {
@@ -12,9 +12,6 @@ export interface Policy {
   /** Whether an honest gateway may throttle the call, as it does only to trades. */
   throttles?: boolean;
 }
-
-/** Ends an attempt that learned enough to be worth repeating at once. */
-export const AGAIN = new SealedError("stale_epoch", "the committee has changed");
 
 const REFUSALS_OF_A_MEMBER = ["unknown_member", "unauthenticated"];
 const NO_ANSWER = new SealedError("unavailable", "no answer in time");
@@ -39,12 +36,6 @@ export interface Lane {
   failures: number;
   resumeAt: number;
 }
-
-const opensAt = (lane: Lane) => Math.max(lane.resumeAt, lane.standing.opensAt);
-
-/** Why a lane has not served the call: its last failure, or else what has closed its window. */
-const obstacle = ({ error, running, standing }: Lane, now: number) =>
-  error ?? (!running && standing.opensAt > now ? standing.shed : undefined);
 
 export class Race {
   #lanes: Lane[] = [];
@@ -91,19 +82,67 @@ export class Race {
     this.#began = Math.min(this.#began, now);
     const hedge = this.#full;
     if (hedge && now < this.#hedgeAt(now)) return undefined;
-    const ready = this.#lanes
-      .filter((lane) => !lane.running && opensAt(lane) <= now)
-      .sort((a, b) => a.resumeAt - b.resumeAt || (hedge ? this.#doubt(a) - this.#doubt(b) : 0));
+    const open = this.#lanes.filter((lane) => !lane.running && this.#opensAt(lane) <= now);
+    const ready = open.filter((lane) => hedge || !this.#needsDetour(lane, now));
+    const detours = open.filter((lane) => !ready.includes(lane));
+    if (detours.length > 0) ready.push(detours.reduce((a, b) => (b.standing.triedAt < a.standing.triedAt ? b : a)));
+    ready.sort((a, b) => a.resumeAt - b.resumeAt || (hedge ? this.#doubt(a) - this.#doubt(b) : 0));
     for (const lane of ready) {
       const paid = this.#pay(lane, hedge, now);
-      if (!paid) continue;
-      if (hedge) this.#hedges++;
-      [lane.fallback, lane.hedge] = [lane !== this.#lanes[0] && this.#hopeful(now), hedge];
-      [lane.running, lane.began] = [true, now];
-      lane.standing.begin(now);
-      return lane;
+      if (paid) return this.#begin(lane, hedge, now);
     }
     return undefined;
+  }
+
+  #begin(lane: Lane, hedge: boolean, now: number): Lane {
+    const { detour } = this.pace;
+    if (hedge) this.#hedges++;
+    lane.fallback = lane !== this.#lanes[0] && (this.#hopeful(now) || (lane.standing === detour.standing && !detour.paid));
+    [lane.running, lane.hedge, lane.began] = [true, hedge, now];
+    lane.standing.begin(now);
+    return lane;
+  }
+
+  /** Reports whether the call may go to a lane's gateway only by moving the detour there. */
+  #needsDetour(lane: Lane, now: number): boolean {
+    const { standing } = lane;
+    if (lane.began > -Infinity && lane.error?.code !== "overloaded") return false;
+    if (standing.standsIn(now)) return false;
+    if (standing === this.pace.detour.standing) {
+      // A second attempt as slow as the first would outlast the turn.
+      return this.pace.starved(now) && !!lane.error && now - lane.began > (DETOUR_TURN * this.pace.budget.promptMs) / 2;
+    }
+    if (lane === this.#lanes[0]) return this.pace.starved(now) && standing.shedding;
+    if (this.#refused && !this.#hopeful(now)) return false; // the refusal stands only once every gateway has been asked
+    return this.pace.starved(now) || this.#met("overloaded", now);
+  }
+
+  /**
+   * Moves the detour to a lane's gateway if a move is due, and reports whether it was. That costs a token.
+   * But a member cannot tell liars from a ledger that is full, so one that is starved asks each gateway in turn for nothing.
+   */
+  #moveDetour(next: Lane, now: number): boolean {
+    const [{ budget, detour }, starved] = [this.pace, this.pace.starved(now)];
+    // All that a token buys a starved member is a dial that cannot be declined.
+    const wanted = !starved || (now - this.#began >= SHED_PATIENCE * budget.promptMs && !next.standing.shedding);
+    const paid = wanted && now - detour.movedAt >= this.#detourGapMs(now) && this.#spend(0, now);
+    if (!paid && (!starved || this.pace.inTurn(now))) return false;
+    next.standing.becomeDetour(paid, now);
+    return true;
+  }
+
+  #opensAt(lane: Lane): number {
+    return Math.max(lane.resumeAt, lane.standing.opensAt(this.#began));
+  }
+
+  /** Returns why a lane has not served the call: its last failure, or else what has closed its window. */
+  #obstacle({ error, running, standing }: Lane, now: number): SealedError | undefined {
+    return error ?? (!running && standing.opensAt(this.#began) > now ? standing.shed : undefined);
+  }
+
+  /** Reports whether some lane's obstacle has a code. */
+  #met(code: string, now: number): boolean {
+    return this.#lanes.some((lane) => this.#obstacle(lane, now)?.code === code);
   }
 
   /** Reports whether some gateway has treated the call as an honest one does when the whole ledger is slow. */
@@ -111,7 +150,7 @@ export class Race {
     const { promptMs } = this.pace.budget;
     return this.#lanes.some((lane) => {
       if (lane.running) return now - lane.began < SILENCE_PATIENCE * promptMs && !this.#refuses(lane);
-      const error = obstacle(lane, now);
+      const error = this.#obstacle(lane, now);
       return !!error && isShed(error) && now - this.#began < SHED_PATIENCE * promptMs;
     });
   }
@@ -148,12 +187,10 @@ export class Race {
     if (hedge) {
       return this.#outrun(next) || this.#spend(0, now) || (this.#blackout && budget.trickle(duty, MAX_HEDGE_DELAY * budget.promptMs, now));
     }
-    if (next.standing.standsIn(now)) return true;
+    if (this.#needsDetour(next, now)) return this.#moveDetour(next, now);
+    if (next.standing.standsIn(now) || next.standing === this.pace.detour.standing) return true;
     const further = (next.began === -Infinity && next !== this.#lanes[0]) || next.error === DECLINED;
-    const met = (code: string) => further && this.#lanes.some((lane) => obstacle(lane, now)?.code === code);
-    if (further && this.#refused && !this.#hopeful(now)) return true; // the refusal stands only once every gateway has been asked
-    if (met("overloaded")) return next.standing.shedding || (now >= this.#detourAt(now) && this.#spend(0, now));
-    if (!met("unavailable") && next.error?.code !== "unavailable") return true;
+    if (!(further && this.#met("unavailable", now)) && next.error?.code !== "unavailable") return true;
     return this.#spend(1, now) || budget.trickle(duty, budget.jittered(budget.promptMs), now); // an outage leaves a token for a hedge
   }
 
@@ -163,12 +200,12 @@ export class Race {
   }
 
   /**
-   * Returns when the call may leave gateways that are full for one more. Each token
-   * that has not come back is a sign that all are full, and makes it wait three times as long.
+   * Returns how long after one move a token may pay for the next. Each token that
+   * has not come back is a sign that all gateways are full, and triples it.
    */
-  #detourAt(now: number): number {
+  #detourGapMs(now: number): number {
     const { budget } = this.pace;
-    return this.#began + (budget.promptMs * (HEDGE_GROWTH ** Math.round(RESERVE - budget.balance(now)) - 1)) / 4;
+    return (budget.promptMs * (HEDGE_GROWTH ** Math.round(RESERVE - budget.balance(now)) - 1)) / 4;
   }
 
   #spend(keep: number, now: number): boolean {
@@ -183,7 +220,7 @@ export class Race {
     if (this.#full && now < this.#hedgeAt(now)) return Math.min(this.#hedgeAt(now), now + budget.promptMs);
     // Nothing signals that the budget has a token, so a call looks, but ever less often.
     const lookAt = now + Math.min(Math.max((now - this.#began) / 4, budget.promptMs / 8), budget.promptMs);
-    const times = [budget.nextTrickle(duty), ...this.#lanes.filter((lane) => !lane.running).map(opensAt)];
+    const times = [budget.nextTrickle(duty), ...this.#lanes.filter((lane) => !lane.running).map((lane) => this.#opensAt(lane))];
     return Math.min(lookAt, ...times.filter((time) => time > now));
   }
 
@@ -248,7 +285,7 @@ export class Race {
 
   /** Sums up why no gateway succeeded in time. Throttled blames the member, so it takes the word of all, and so does a wait. */
   excuse(now: number): SealedError {
-    const errors = this.#lanes.map((lane) => obstacle(lane, now));
+    const errors = this.#lanes.map((lane) => this.#obstacle(lane, now));
     const unanimous = ["bad_committee", "stale_committee", ...(this.policy.throttles ? ["throttled"] : [])].find((code) =>
       errors.every((error) => error?.code === code),
     );

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ratchet"
 )
@@ -47,6 +48,9 @@ type Order struct {
 	sequel  *sequel
 	ordered map[batch.ID]uint64 // the height of the first block that lists each
 	batches map[batch.ID]*ordering
+
+	turns    ibft.Turns // of the last block's epoch
+	nextTurn uint64
 }
 
 // Logs reads the order from the nodes, all of which must be honest and running,
@@ -139,7 +143,8 @@ func awaitTip(ctx context.Context, node remote.Node) uint64 {
 
 func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	h := &b.Header
-	if sitting := o.Committees[len(o.Committees)-1]; h.Epoch != sitting.Epoch {
+	sitting := o.Committees[len(o.Committees)-1]
+	if h.Epoch != sitting.Epoch {
 		return fmt.Errorf("block %d is of epoch %d, while %d sits", h.Height, h.Epoch, sitting.Epoch)
 	}
 	o.keep(b, manifests)
@@ -149,6 +154,7 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
 	}
+	noted.Proposers = o.proposers(sitting, h)
 	o.weigh(&noted, b)
 	o.Blocks, o.Hashes = append(o.Blocks, noted), append(o.Hashes, h.Hash())
 	for entry, m := range manifests {
@@ -157,6 +163,17 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 		}
 	}
 	return nil
+}
+
+// proposers names the dealer of each turn that the next block has used up.
+func (o *Order) proposers(sitting *committee.Committee, h *ledger.Header) (names []string) {
+	if len(o.Blocks) == 0 || o.Blocks[len(o.Blocks)-1].Epoch != h.Epoch {
+		o.turns, o.nextTurn = ibft.Turns{Seats: sitting.Size(), Seed: sitting.Seed}, 0
+	}
+	for ; o.nextTurn <= h.Turn.Number; o.nextTurn++ {
+		names = append(names, sitting.Seats[o.turns.Proposer(o.nextTurn)].Name)
+	}
+	return names
 }
 
 func rekeysIn(b *ledger.Block) (notes []*ratchet.Note) {

@@ -36,6 +36,16 @@ func (f *Fault) Befell(name string) bool {
 	return slices.ContainsFunc(f.Victims, func(v Victim) bool { return v.Name == name })
 }
 
+// FaultOf returns the first fault that a process was under at any time in a span, or nil.
+func (h *History) FaultOf(name string, from, to time.Duration) *Fault {
+	for i := range h.Faults {
+		if f := &h.Faults[i]; f.Began <= to && (f.Ended == 0 || f.Ended > from) && f.Befell(name) {
+			return f
+		}
+	}
+	return nil
+}
+
 // Sound reports whether a process never lied, and has recovered from every fault.
 func (h *History) Sound(name string) bool {
 	return !slices.ContainsFunc(h.Faults, func(f Fault) bool { return f.Befell(name) && (f.Kind == workload.Lie || f.Ended == 0) })

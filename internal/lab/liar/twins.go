@@ -47,11 +47,10 @@ func (t *twins) plot(ctx context.Context) {
 func (t *twins) double(ctx context.Context, epoch uint64) {
 	fsys, dir := t.self.FS, t.self.Dir+".twin"
 	defer fsys.RemoveAll(dir)
-	if errors.Join(fsys.RemoveAll(dir), copyLive(fsys, t.self.Dir, dir)) != nil {
-		return
-	}
+	// With no watermark the twin would abstain. With one newer than its history, it would wait for its archive to be whole.
 	keyFile := filepath.Join(dir, "key")
-	if vfs.Copy(fsys, t.self.KeyFile+watermark.Suffix, keyFile+watermark.Suffix) != nil { // or the twin would abstain
+	err := errors.Join(fsys.RemoveAll(dir), fsys.MkdirAll(dir, 0o700), vfs.Copy(fsys, t.self.KeyFile+watermark.Suffix, keyFile+watermark.Suffix))
+	if err != nil || copyLive(fsys, t.self.Dir, dir) != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)

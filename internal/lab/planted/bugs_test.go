@@ -97,7 +97,7 @@ var bugs = []bug{
 	}, []string{"P6: unknown_id followed a receipt"}},
 
 	{"a handover loses the old trades", []edit{
-		{"internal/protocol/read/respond.go", "h.Vault != nil", "h.Vault != nil && q.Epoch == h.Manifest.Epoch"},
+		{"internal/protocol/read/respond.go", "h.Vault != nil", "h.Vault != nil && q.Epoch == h.Epoch()"},
 	}, []string{"P3: a saved trade cannot be rebuilt"}},
 
 	{"a reader gets the wrong body", []edit{

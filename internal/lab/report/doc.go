@@ -37,6 +37,9 @@
 //     lost. double_proposals is a part of the lies.
 //   - faults[].resume_ms: From the end of a partition or a power loss to the first receipt from a block proposed
 //     after it.
+//   - longest_row, slowest_row: Of the rows of turns whose proposers were lying, dead or under any other fault, the
+//     one with the most turns, and the one that took longest. kinds counts its turns by fault. took_ms runs from the
+//     last block before it, at at_ms, to the first block of a later turn. Both are absent if there was no such turn.
 //   - setbacks: Attempts at honest trades that failed and were tried again, by code. honest_refused and
 //     honest_throttled are those that blamed the trade or its author, which only a lying gateway may.
 //     setbacks_by_gateway says who gave each.

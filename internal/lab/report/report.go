@@ -82,6 +82,8 @@ type Report struct {
 	BadClients        *BadClients                  `json:"bad_clients,omitempty"`
 
 	Faults     []Fault        `json:"faults"`
+	LongestRow *Row           `json:"longest_row,omitempty"`
+	SlowestRow *Row           `json:"slowest_row,omitempty"`
 	Handovers  []Handover     `json:"handovers"`
 	Erasures   []Erasure      `json:"erasures"`
 	Checked    map[string]int `json:"checked"`     // how many items each check looked at; one that did not run is absent
@@ -170,6 +172,7 @@ func New(run Run) *Report {
 	r.addUnmet(run.Workload.Expect)
 	r.addGaps(run)
 	r.addFaults(run.History, run.Blocks)
+	r.addRows(run.History, run.Blocks)
 	return r
 }
 

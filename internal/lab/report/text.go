@@ -32,6 +32,10 @@ func (r *Report) WriteText(w io.Writer) error {
 		line("clients", "%d real ones; at most %v open files in a process of the load, and %v in a gateway", r.RealClients, r.PeakOpenFiles.Client, r.PeakOpenFiles.Gateway)
 	}
 	line("blocks", "%d, longest gap %v ms", r.Blocks, r.LongestGapMs)
+	if long, slow := r.LongestRow, r.SlowestRow; long != nil {
+		line("faulty turns", "at most %d in a row, which took %v ms from %v ms; the slowest row had %d, and took %v ms from %v ms",
+			long.Turns, long.TookMs, long.AtMs, slow.Turns, slow.TookMs, slow.AtMs)
+	}
 	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
 	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)
 	c, m := r.CPUUsPerTrade, r.PeakRSSMB

@@ -3,15 +3,19 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -167,5 +171,41 @@ func TestFullDisksServeTheBlocksThatOnlySomeOfThemHold(t *testing.T) {
 		must(t, r.save(time.Minute))
 		r.blackOut()
 		r.readsFirstAndLast("with room again, after a loss of power")
+	})
+}
+
+// Only one dealer has stored the last block. A read-only one fetches it, tells the other two its height, and
+// drops it when there is room. The first is dead by then, so the three must decide that block again.
+func TestDealersDoNotWaitForABlockThatAReadOnlyDealerHasDropped(t *testing.T) {
+	t.Parallel()
+	var hidden atomic.Int32 // from so many of the first nodes
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		lost := func(to sign.PublicKey) bool {
+			return slices.ContainsFunc(p.cluster.Nodes()[:hidden.Load()], func(p *Process) bool { return p.Key == to })
+		}
+		return sealHider{Network: links, lost: lost, deaf: func(sign.PublicKey) bool { return false }}
+	}
+	Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		r, waiting, full, holder := newHandoverRig(t, c), c.Nodes()[:2], c.Nodes()[2], c.Nodes()[3]
+		hidden.Store(3)
+		must(t, r.save(time.Minute))
+		last := r.trades[0].receipt.Height
+		restartFull(full)
+		hidden.Store(2)
+		r.require("the block in memory", func() bool { return full.Status().Height == last })
+		holder.Crash()
+		for _, p := range waiting {
+			p.Crash()
+			p.Start()
+		}
+		time.Sleep(2 * time.Second)
+		full.Full.Store(false)
+		r.require("the start from the disk", func() bool { return full.Status().Height == last-1 })
+		hidden.Store(0)
+
+		if err := r.save(10 * time.Second); err != nil {
+			t.Fatalf("with room again, no trade is saved: %v\n%s", err, r.describe())
+		}
+		r.readsFirstAndLast("once its block has been decided again")
 	})
 }

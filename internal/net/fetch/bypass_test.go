@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
@@ -72,5 +73,58 @@ func TestADistantMateIsSeldomBypassed(t *testing.T) {
 	lacking, parts := backlogAfter(5000, time.Hour, func(*bench, *Request) time.Duration { return 100 * time.Millisecond })
 	if rebuilt := parts / 22; lacking > 20 || rebuilt > 7400/20 {
 		t.Errorf("of 7,400 columns the node lacks %d, and rebuilt %d", lacking, rebuilt)
+	}
+}
+
+// Copies queue on their mate's one connection, so on a full link all come late, though none is held back.
+func TestCopiesThatQueueAtAMateAreNotRebuilt(t *testing.T) {
+	queueCopies(t, 3*time.Second)
+}
+
+func TestCopiesThatQueueForLongAreNotRebuilt(t *testing.T) {
+	knownbug.Fails(t, 261, `other seats were asked for`, func(t *testing.T) { queueCopies(t, 8*time.Second) })
+}
+
+// queueCopies has a mate send some copies at once, and then the rest steadily over the given time.
+func queueCopies(t *testing.T, over time.Duration) {
+	const prompt, every = 100, 40 * time.Millisecond
+	columns := prompt + int(over/every)
+	b := newBench(64, 0)
+	for height := range uint64(columns) {
+		b.Add(Want{Priority: Columns, Height: height, Bytes: 4 << 10, Parts: 22, Preferred: b.nodes[:1], Sources: [][]committee.Node{b.nodes}})
+	}
+	b.window.bytes = 1 << 20
+	var copied, parts int
+	var free time.Time // when the mate's connection can carry the next copy
+	b.run(10*time.Second, func(r *Request) Outcome {
+		switch {
+		case index(r.From) > 0:
+			parts++
+			return Part
+		case copied >= prompt && b.now.Before(free):
+			return silence
+		}
+		copied, free = copied+1, b.now.Add(every)
+		return Whole
+	})
+	if copied < columns || parts > columns {
+		t.Errorf("of %d columns the mate sent %d, and other seats were asked for %d parts", columns, copied, parts)
+	}
+}
+
+// A mate keeps its place with one late copy a second, so only the bypass stops one that is slow on purpose.
+func TestMatesThatTrickleLateCopiesCannotStarveANode(t *testing.T) {
+	for _, every := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond} {
+		sent := make(map[int]time.Time)
+		lacking, _ := backlogAfter(1000, time.Hour, func(b *bench, r *Request) time.Duration {
+			if b.now.Sub(sent[index(r.From)]) < every {
+				return time.Hour
+			}
+			sent[index(r.From)] = b.now
+			return 0
+		})
+		if lacking > 300 {
+			t.Errorf("with a copy every %v, the node lacks %d of 3,400 columns", every, lacking)
+		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package fetch gets bulk data from peers that may stall or lie, over a link of unknown speed.
-// A process has one [Fetcher], so that all its requests share one window of bytes in flight.
+// A process has one [Fetcher], so that all its requests share one window of bytes in flight. Only an archive's refill has another.
 //
 // The caller describes a piece that proves itself as a [Want]: a run of blocks, a manifest or a
 // column. The [Scheduler] decides whom to ask and when. It has no clock, socket or goroutine,
@@ -22,8 +22,8 @@
 // # The rules
 //
 //  1. One window. A request starts only while the bytes in flight are under the window, which is between 32 KiB and
-//     32 MiB, and starts at 64 KiB. An answer keeps its place until it has been checked, on at most half of the
-//     cores. The window grows with verified bytes while an answer takes under 100 ms more than its sender's
+//     32 MiB, and starts at 64 KiB. An answer keeps its place until it has been checked, which may wait for a
+//     pacer. The window grows with verified bytes while an answer takes under 100 ms more than its sender's
 //     quickest (more if delays are erratic), and shrinks when it takes longer, but not below what keeps up the
 //     recent rate. It halves when two waves of requests in a row meet silence, down to 64 KiB. Any answer that
 //     takes over 750 ms shrinks it, even one that is no longer needed. At rates up to 512 KiB/s, a late answer is
@@ -57,7 +57,7 @@
 //     brought more verified bytes, counting a rebuild's at three quarters, and measures the other again after 10 s
 //     without those mates, or 30 s with them. A single late copy is waited for up to 1 s before its column is
 //     rebuilt. If the mate has answered another request in time within the last second, that is 4 s, and the
-//     lateness is not held against it.
+//     lateness is not held against it. Each copy that then comes renews that second, even if it is late.
 //  8. The window allows for a long link's round trip. A link seems long if the quickest answer of any dealer took
 //     between 250 ms and 1 s. That time is then added to the 750 ms of rule 1, and an answer that is late by that
 //     time alone is not taken for a dropped packet. For 3 s after an answer that found the queue at its target, the

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/crypto/sign"
 	links "tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -26,8 +26,8 @@ type Fetcher struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
-	checking chan struct{} // a slot for each background answer that is being checked
-	copies   int           // see SetCopies
+	checking *pacer.Queue // see SetPace
+	copies   int          // see SetCopies
 
 	mu        sync.Mutex
 	scheduler *Scheduler
@@ -50,10 +50,11 @@ type waiter struct {
 func New(self sign.PublicKey, random *rand.Rand) *Fetcher {
 	f := &Fetcher{scheduler: NewScheduler(self, random), waiters: make(map[*Search]waiter)}
 	f.ctx, f.stop = context.WithCancel(context.Background())
-	// Background work leaves half of the cores to live trades.
-	f.checking = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	return f
 }
+
+// SetPace has answers of the priority Columns checked in a queue's turns. Call it before any Get.
+func (f *Fetcher) SetPace(q *pacer.Queue) { f.checking = q }
 
 // Close ends every request, and waits for their checks.
 func (f *Fetcher) Close() {
@@ -211,9 +212,12 @@ func (f *Fetcher) request(r *Request, call Call) {
 func (f *Fetcher) check(r *Request, check func() Outcome) Outcome {
 	arrived := time.Now()
 	f.report(false, func(s *Scheduler, _ time.Time) { s.Arrived(arrived, r) })
-	if r.Search.Priority > Blocks {
-		f.checking <- struct{}{}
-		defer func() { <-f.checking }()
+	if r.Search.Priority == Columns && f.checking != nil {
+		done, err := f.checking.Take(f.ctx)
+		if err != nil {
+			return Failed
+		}
+		defer done()
 	}
 	return check()
 }

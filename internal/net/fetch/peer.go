@@ -33,7 +33,7 @@ type peer struct {
 	took     time.Duration // for its last answer in time
 	quickest time.Duration
 	rebased  int       // see window
-	served   time.Time // when it last answered in time
+	served   time.Time // when it last answered in time, or went on from that with late copies
 	slow     time.Time // when it last took slowAnswer or longer
 	missed   time.Time // when a late request to it last ended
 	used     time.Time
@@ -60,7 +60,7 @@ func (p *peer) preferable(now time.Time, w *window) bool {
 	return !now.Before(p.skipped) && (p.late == 0 || p.serves(now, w))
 }
 
-// serves reports whether the peer has just answered in time. On a long link that must outlast
+// serves reports whether the peer has just served. On a long link that must outlast
 // the wait for a later request, and the round trip in which TCP repairs a loss.
 func (p *peer) serves(now time.Time, w *window) bool {
 	return now.Sub(p.served) < maxPatience+3*w.proven

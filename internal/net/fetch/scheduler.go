@@ -552,6 +552,10 @@ func (s *Scheduler) judge(now time.Time, r *Request, outcome Outcome) {
 	case outcome == Short:
 		p.avoid(now, shortPenalty)
 	case waited > w.tolerance() && r.preferred && answered && p.serves(now, w): // the link may have lost a packet
+		// Copies queue on one connection, so all may be late. Rebuilds would then take the link from it.
+		if r.Search.Parts > 1 && outcome.ends() {
+			p.served = now
+		}
 	case waited > w.tolerance():
 		p.strike(now, waited)
 	case answered:

@@ -255,7 +255,8 @@ func (w *window) leastAfter(r *Request) int {
 // It is therefore cut to what keeps up the recent rate. Liars can answer late too, so it applies only up to narrowRate.
 // The first answers over a long link are late for their distance alone, and do not count.
 func (w *window) overflow(r *Request, took time.Duration) {
-	if w.rate > narrowRate || took <= w.distance()+minPatience || w.proven > 0 && took <= w.patience() {
+	// The rate is up to a second old, and zero at first. What has come since then took under a second.
+	if max(w.rate, float64(w.counted)) > narrowRate || took <= w.distance()+minPatience || w.proven > 0 && took <= w.patience() {
 		return
 	}
 	trip := max(w.floor, w.quickest())

@@ -63,3 +63,12 @@ func Checking(ctx context.Context, from remote.Node, v *ledger.Verifier, check f
 		return check()
 	})
 }
+
+// Refuted reports whether an error of [Checking] is the node's fault. Any other means that the check could not be made.
+func Refuted(ctx context.Context, err error) bool {
+	switch code.Of(err) {
+	case "", code.Unavailable, code.Overloaded, code.TooOld:
+		return false
+	}
+	return ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded)
+}

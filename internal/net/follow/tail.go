@@ -196,7 +196,9 @@ func (t *tail) request(ctx, call context.Context, from remote.Node, wait time.Du
 	}
 	switch fresh, err := t.take(ctx, from, asked, reply); {
 	case err != nil:
-		t.log.Warn("refused a block", "sender", from.Name, "error", err)
+		if Refuted(ctx, err) {
+			t.log.Warn("refused a block", "sender", from.Name, "error", err)
+		}
 		return junk
 	case fresh:
 		return news

@@ -22,9 +22,8 @@ const (
 
 	// A search challenges each later committee that it learns of. One honest answer brings the
 	// sitting one, but quicker liars can serve the true proofs of old ones, an epoch at a time.
-	// So each challenge waits repollPause longer than the last, and there are at most maxRepolls.
-	repollPause = 100 * time.Millisecond
-	maxRepolls  = 8
+	// So each challenge waits retryPause longer than the last, and there are at most maxRepolls.
+	maxRepolls = 8
 
 	// A dealer that takes this long to answer with no claim has been waiting for a block that is undecided.
 	undecidedAfter = 250 * time.Millisecond
@@ -82,7 +81,7 @@ func FindTip(ctx context.Context, network peer.Network, g *genesis.Genesis, v *l
 		}
 		p.seat(v.LatestProven())
 		if repoll == nil && repolls < maxRepolls {
-			repoll = time.After(time.Duration(repolls) * repollPause)
+			repoll = time.After(time.Duration(repolls) * retryPause)
 			repolls++
 		}
 	}

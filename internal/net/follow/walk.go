@@ -14,26 +14,16 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// catchUpPatience is how long Walk waits for a node that is catching up and
-// gets no further.
-const catchUpPatience = 30 * time.Second
-
-// linkPatience is how long Walk tries to get a lost link back. It covers several of the
-// longest pauses between two dials.
-const linkPatience = 5 * time.Second
+// silencePatience is how long a walk waits for one reply, which may have to come from an archive,
+// and for a node that is catching up and gets no further.
+const silencePatience = 30 * time.Second
 
 // clockSlack is how far a walker's clock may be from the ledger's, in a walk with no proven end.
 const clockSlack = 30 * time.Second
 
-// Walk reads one node's whole order, from genesis to where its tip stood once
-// it had caught up. It checks each block's seal and link, and its manifests,
-// which visit gets in the order of the entries.
-func Walk(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(*ledger.Block, []*batch.Manifest) error) error {
-	return WalkPast(ctx, from, g, 0, visit)
-}
-
-// WalkPast is Walk for a caller that has proof of the block at a height. It fails
-// unless the node serves the order at least that far.
+// WalkPast reads one node's whole order, from genesis to where its tip stood once it had caught up. It checks
+// each block's seal and link, and its manifests, which visit gets in the order of the entries. It fails unless the
+// node serves the order as far as height, which is that of a block that the caller has proof of, or zero.
 func WalkPast(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint64, visit func(*ledger.Block, []*batch.Manifest) error) error {
 	return walk(ctx, from, g, height, func(*ledger.Header) bool { return false }, visit)
 }
@@ -58,18 +48,23 @@ func (t Tip) passed() func(*ledger.Header) bool {
 
 // walk fails unless the node serves the order as far as height. It ends at the node's tip, or at a block that is far enough.
 func walk(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint64, farEnough func(*ledger.Header) bool, visit func(*ledger.Block, []*batch.Manifest) error) error {
+	manifest := func(ctx context.Context, scope share.Scope, id batch.ID) (*batch.Manifest, error) {
+		return Persist(ctx, func() (*batch.Manifest, error) {
+			wait, cancel := context.WithTimeout(ctx, silencePatience)
+			defer cancel()
+			return from.Manifest(wait, scope, id)
+		})
+	}
 	chain := ledger.NewChain(g)
 	var end uint64
 	for known, moved := false, time.Now(); (!known || chain.Tip.Height < end) && !farEnough(&chain.Tip); {
 		if err := chain.Committee.Supported(); err != nil {
 			return err
 		}
-		var reply *remote.BlocksReply
-		err := Persist(ctx, func() (err error) {
-			wait, cancel := context.WithTimeout(ctx, 10*askTimeout)
+		reply, err := Persist(ctx, func() (*remote.BlocksReply, error) {
+			wait, cancel := context.WithTimeout(ctx, silencePatience)
 			defer cancel()
-			reply, err = from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
-			return err
+			return from.Blocks(wait, remote.BlocksRequest{Height: chain.Tip.Height + 1, Manifests: true})
 		})
 		if err != nil {
 			return err
@@ -82,12 +77,8 @@ func walk(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint
 			if err := chain.Check(b); err != nil {
 				return err
 			}
-			var manifests []*batch.Manifest
-			err := Persist(ctx, func() (err error) {
-				// A walker is a stranger to the node, which allows it few calls at once.
-				manifests, err = Manifests(ctx, from, chain.Scope(b.Header.Epoch), b, reply, 1)
-				return err
-			})
+			// A walker is a stranger to the node, which allows it few calls at once.
+			manifests, err := gatherManifests(ctx, chain.Scope(b.Header.Epoch), b, reply, 1, manifest)
 			if err != nil {
 				return err
 			}
@@ -97,7 +88,7 @@ func walk(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint
 			chain, moved = chain.After(b), time.Now()
 		}
 		if len(reply.Blocks) == 0 && (!known || chain.Tip.Height < end) {
-			if time.Since(moved) > catchUpPatience || !Sleep(ctx, retryPause) {
+			if time.Since(moved) > silencePatience || !Sleep(ctx, retryPause) {
 				return code.Unavailable.Errorf("the node serves nothing after block %d, and is catching up or hides the rest; ask again later, or ask another", chain.Tip.Height)
 			}
 		}
@@ -105,21 +96,19 @@ func walk(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint
 	return nil
 }
 
-// Persist repeats a request for a short while if the node is unavailable. A node keeps few
-// links with strangers, so other callers can displace this one in the middle of a long walk.
-func Persist(ctx context.Context, ask func() error) error {
-	deadline := time.Now().Add(linkPatience)
-	for {
-		err := ask()
-		if code.Of(err) != code.Unavailable || time.Now().After(deadline) || !Sleep(ctx, retryPause) {
-			return err
-		}
-	}
-}
-
 // Manifests returns the checked manifests of a block's entries, from the reply
 // that brought it or else from its sender, which is asked for atOnce of them at a time.
 func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledger.Block, reply *remote.BlocksReply, atOnce int) ([]*batch.Manifest, error) {
+	return gatherManifests(ctx, scope, b, reply, atOnce, func(ctx context.Context, scope share.Scope, id batch.ID) (*batch.Manifest, error) {
+		wait, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		return from.Manifest(wait, scope, id)
+	})
+}
+
+// gatherManifests checks the manifests that came with a block, and calls fetch for each of the others.
+func gatherManifests(ctx context.Context, scope share.Scope, b *ledger.Block, reply *remote.BlocksReply, atOnce int,
+	fetch func(context.Context, share.Scope, batch.ID) (*batch.Manifest, error)) ([]*batch.Manifest, error) {
 	manifests := make([]*batch.Manifest, len(b.Body.Entries))
 	var lacking []int
 	for i := range manifests {
@@ -138,9 +127,7 @@ func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledg
 	fetches.SetLimit(atOnce)
 	for _, i := range lacking {
 		fetches.Go(func() (err error) {
-			wait, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			manifests[i], err = from.Manifest(wait, scope, b.Body.Entries[i].Certificate.Batch)
+			manifests[i], err = fetch(ctx, scope, b.Body.Entries[i].Certificate.Batch)
 			return err
 		})
 	}
@@ -150,18 +137,9 @@ func Manifests(ctx context.Context, from remote.Node, scope share.Scope, b *ledg
 	return manifests, nil
 }
 
-// Order calls visit with each trade of one node's order.
-func Order(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(position uint64, id share.ID) error) error {
-	return Walk(ctx, from, g, eachTrade(visit))
-}
-
-// OrderTo is Order, but ends as WalkTo does. The node may stop short of the tip.
+// OrderTo calls visit with each trade of one node's order, and ends as WalkTo does. The node may stop short of the tip.
 func OrderTo(ctx context.Context, from remote.Node, g *genesis.Genesis, tip Tip, visit func(position uint64, id share.ID) error) error {
-	return walk(ctx, from, g, 0, tip.passed(), eachTrade(visit))
-}
-
-func eachTrade(visit func(position uint64, id share.ID) error) func(*ledger.Block, []*batch.Manifest) error {
-	return func(b *ledger.Block, manifests []*batch.Manifest) error {
+	return walk(ctx, from, g, 0, tip.passed(), func(b *ledger.Block, manifests []*batch.Manifest) error {
 		for entry, m := range manifests {
 			for index, position := range b.Body.Entries[entry].Positions(b.FirstOf(entry)) {
 				if err := visit(position, m.ID(index)); err != nil {
@@ -170,5 +148,5 @@ func eachTrade(visit func(position uint64, id share.ID) error) func(*ledger.Bloc
 			}
 		}
 		return nil
-	}
+	})
 }

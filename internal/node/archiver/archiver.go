@@ -22,7 +22,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -70,10 +72,13 @@ type Host interface {
 	State() *ledger.State
 	// Stocked is called when the node has ceased to owe volumes.
 	Stocked()
-	FetchBlock(ctx context.Context, height uint64, check func(*ledger.Block) error) (*ledger.Block, error)
+	// FetchBlocks returns at least one and at most count blocks that have passed a check, and any of their manifests, if those are wanted.
+	FetchBlocks(ctx context.Context, first uint64, count int, manifests bool, check func([]ledger.Block) error) (*remote.BlocksReply, error)
 	FetchManifest(ctx context.Context, epoch uint64, c *batch.Certificate) (*batch.Manifest, error)
 	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild.
 	FetchColumns(ctx context.Context, id batch.ID, m *batch.Manifest) ([]batch.Column, error)
+	// FetchBundles is FetchColumns for many batches, in few requests. It leaves out any that takes a search of its own.
+	FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column
 	// CountHolders returns how many seats' dealers can show their column of a batch, or false if this node is not to ask.
 	CountHolders(ctx context.Context, id batch.ID, m *batch.Manifest) (seats int, asked bool)
 }
@@ -87,6 +92,7 @@ type Config struct {
 	Reader  *cold.Reader // of the Archives
 	Host    Host
 	Marks   Marks
+	Pacer   *pacer.Pacer
 	Log     *slog.Logger
 }
 
@@ -102,14 +108,15 @@ type Archiver struct {
 	marking sync.Mutex // held while Marks are used
 
 	mu       sync.Mutex
-	suspects []cold.File // for the mender to look at
+	suspects []cold.File        // for the mender to look at
+	owed     map[cold.File]bool // of the owed files that have been looked for: whether each is there, or is with the mender
 }
 
 // New returns an Archiver that has not begun.
 func New(c Config) *Archiver {
 	c.Options = c.withDefaults()
 	a := &Archiver{
-		Config: c, catalogue: c.Reader.Catalogue,
+		Config: c, catalogue: c.Reader.Catalogue, owed: make(map[cold.File]bool),
 		stagger: rand.New(rand.NewChaCha8(c.Self)).Float64(), warnings: rate.NewLimiter(rate.Every(c.Wait/5), 4),
 	}
 	a.fewestSeats.Store(int64(c.Genesis.Size()))

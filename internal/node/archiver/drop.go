@@ -29,7 +29,7 @@ const (
 // A dropper is the state of the loop that stores and drops volumes.
 type dropper struct {
 	*Archiver
-	pacer  *pacer
+	loop   *loop
 	states map[cold.File]*fileState // of the volumes that are packed and not dropped
 	failed map[*cold.Site]bool      // in this round
 
@@ -40,9 +40,9 @@ type dropper struct {
 }
 
 func (a *Archiver) dropVolumes(ctx context.Context) {
-	d := &dropper{Archiver: a, pacer: newPacer(ctx), states: make(map[cold.File]*fileState)}
+	d := &dropper{Archiver: a, loop: a.newLoop(ctx), states: make(map[cold.File]*fileState)}
 	d.nextEpoch = time.Now().Add(time.Duration(a.stagger * float64(a.Wait)))
-	for d.pacer.sleep(a.poll()) {
+	for d.loop.sleep(a.poll()) {
 		if time.Now().After(d.nextEpoch) {
 			d.epoch = a.Host.State().Committee.Epoch
 			d.nextEpoch = d.nextEpoch.Add((time.Since(d.nextEpoch)/a.Wait + 1) * a.Wait)
@@ -65,7 +65,7 @@ func (d *dropper) round() error {
 	var unstored, overdue, inHand int64
 	ready := d.Store.Base().Volumes // those before it have been read back
 	var failure error
-	for n, end := ready, d.catalogue.Len(); n < end && d.pacer.ctx.Err() == nil; n++ {
+	for n, end := ready, d.catalogue.Len(); n < end && d.loop.ctx.Err() == nil; n++ {
 		r := d.catalogue.At(n)
 		files, err := d.files(n)
 		if err != nil {
@@ -113,10 +113,10 @@ func (d *dropper) tend(r *volume.Record, files []cold.File, due bool) {
 		if early || d.failed[f.Site] || d.settled([]cold.File{f}, due) || f.Kind >= 0 && d.Store.MissingUpTo(r.LastHeight) {
 			continue
 		}
-		err := d.look(d.pacer, d.states[f], due, d.Wait)
+		err := d.look(d.loop, d.states[f], due, d.Wait)
 		d.failed[f.Site] = errors.Is(err, cold.ErrUnreachable)
 		if err != nil {
-			d.warn(d.pacer.ctx, "could not store a volume", fmt.Errorf("the file %v of volume %d: %w", f.Kind, r.Number, err))
+			d.warn(d.loop.ctx, "could not store a volume", fmt.Errorf("the file %v of volume %d: %w", f.Kind, r.Number, err))
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (d *dropper) checkContinuity() error {
 			return err
 		}
 		for _, f := range files {
-			copies, err := f.Site.Copies(d.pacer.ctx, d.catalogue.At(n), f.Kind)
+			copies, err := f.Site.Copies(d.loop.ctx, d.catalogue.At(n), f.Kind)
 			if err != nil {
 				return err
 			}
@@ -158,7 +158,7 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 		if f.Volume > last {
 			continue
 		}
-		copies, err := f.Site.Copies(d.pacer.ctx, d.catalogue.At(f.Volume), f.Kind)
+		copies, err := f.Site.Copies(d.loop.ctx, d.catalogue.At(f.Volume), f.Kind)
 		if err != nil {
 			return err
 		}
@@ -173,7 +173,7 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 // drop moves the store's base to the end of a volume.
 func (d *dropper) drop(r *volume.Record) error {
 	for _, site := range d.Reader.Sites {
-		if err := site.CheckLasting(d.pacer.ctx); err != nil {
+		if err := site.CheckLasting(d.loop.ctx); err != nil {
 			return err
 		}
 	}
@@ -198,7 +198,7 @@ func (d *dropper) drop(r *volume.Record) error {
 	// A node that starts with its mark behind its base waits for the archive. So the mark goes first, or else as soon as nothing is owed.
 	note := func() {
 		if !d.Store.OwesVolumes() {
-			d.noteVerified(d.pacer.ctx, r.Number+1)
+			d.noteVerified(d.loop.ctx, r.Number+1)
 		}
 	}
 	note()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -30,6 +31,7 @@ type fileState struct {
 	cold.File
 	copies map[string]*copyState // by version, as last listed
 	own    string                // the version that this node put
+	remade digest.Hash           // the root of the file as this node last made it from checked parts, or zero
 
 	listed   bool      // there is a copy that is not known to be false
 	verified time.Time // when a copy was last read back in full, after the wait
@@ -37,9 +39,11 @@ type fileState struct {
 
 	nextLook time.Time // no listing before then would change anything
 
-	lacking time.Time // since when there has been no such copy, or zero
-	puts    int
-	nextPut time.Time
+	lacking  time.Time // since when there has been no such copy, or zero
+	puts     int
+	nextPut  time.Time
+	failures int // to make it or to put it
+	failed   time.Time
 }
 
 type copyState struct {
@@ -52,8 +56,8 @@ func (c *copyState) isFalse() bool { return c.unreadable >= maxUnreadable }
 
 // look lists a file's copies, and puts one if there is none and this node's turn has come.
 // With readBack it also verifies a copy that it has seen for so long.
-func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duration) error {
-	copies, err := f.Site.Copies(p.ctx, a.catalogue.At(f.Volume), f.Kind)
+func (a *Archiver) look(l *loop, f *fileState, readBack bool, wait time.Duration) error {
+	copies, err := f.Site.Copies(l.ctx, a.catalogue.At(f.Volume), f.Kind)
 	if err != nil {
 		return err
 	}
@@ -62,7 +66,7 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 		state := f.copies[c.Version]
 		ripe := time.Since(state.seen) >= wait
 		if readBack && (ripe || f.metFalse && !state.sound) {
-			if err := a.readBack(p, f, c); err != nil {
+			if err := a.readBack(l, f, c); err != nil {
 				return err
 			}
 		}
@@ -82,7 +86,11 @@ func (a *Archiver) look(p *pacer, f *fileState, readBack bool, wait time.Duratio
 		f.nextLook = time.Now().Add(min(left, a.Wait/2))
 		return nil
 	}
-	return a.put(p, f)
+	err = a.put(l, f)
+	if err != nil {
+		f.failures, f.failed = f.failures+1, time.Now()
+	}
+	return err
 }
 
 // candidates takes in a listing, and returns the first few copies that are worth reading.
@@ -109,9 +117,9 @@ func (f *fileState) candidates(copies []archive.Copy) (worthy []archive.Copy) {
 }
 
 // readBack verifies a copy and notes the result. It fails only if that is still open.
-func (a *Archiver) readBack(p *pacer, f *fileState, c archive.Copy) error {
+func (a *Archiver) readBack(l *loop, f *fileState, c archive.Copy) error {
 	state := f.copies[c.Version]
-	err := a.verify(p, f.File, c)
+	err := a.verify(l, f.File, c, f.remade)
 	state.sound = err == nil
 	switch {
 	case err == nil:
@@ -126,7 +134,7 @@ func (a *Archiver) readBack(p *pacer, f *fileState, c archive.Copy) error {
 		return err
 	}
 	f.metFalse = true
-	a.warn(p.ctx, "an archive has a false copy of a file", fmt.Errorf("%v: %s, version %s: %w", f.Site, c.Name, c.Version, err))
+	a.warn(l.ctx, "an archive has a false copy of a file", fmt.Errorf("%v: %s, version %s: %w", f.Site, c.Name, c.Version, err))
 	return nil
 }
 
@@ -149,20 +157,25 @@ func (a *Archiver) rank(f cold.File, shift uint64) int {
 // turn returns how long this node leaves a missing file to its siblings. The first in rank puts at once and the second
 // after half the wait. Later ones follow ever more closely, so that a node whose siblings are all down is not held up for long.
 func (a *Archiver) turn(f cold.File) time.Duration {
-	return time.Duration(math.Log2(float64(a.rank(f, 0)+1)) * float64(a.Wait) / 2)
+	rank := a.rank(f, 0)
+	if rank == 0 {
+		return 0
+	}
+	// A short wait must still leave the first the time to finish the volume, and to put it.
+	grace := max(0, 2*Spread(a.catalogue.At(f.Volume).Trades())-a.Wait/2)
+	return grace + time.Duration(math.Log2(float64(rank+1))*float64(a.Wait)/2)
 }
 
-func (a *Archiver) put(p *pacer, f *fileState) error {
-	if err := f.Site.Check(p.ctx); err != nil {
+func (a *Archiver) put(l *loop, f *fileState) error {
+	if err := f.Site.Check(l.ctx); err != nil {
 		return err
 	}
 	r := a.catalogue.At(f.Volume)
-	size, write, err := a.prepare(p, r, f.Kind)
+	size, write, err := a.prepare(l, r, f)
 	if err != nil {
-		f.nextPut = time.Now().Add(a.poll() << min(f.puts, 8))
 		return err
 	}
-	c, err := f.Site.Store(p.ctx, r, f.Kind, size, write)
+	c, err := f.Site.Store(l.ctx, r, f.Kind, size, write)
 	if err != nil {
 		return err
 	}
@@ -176,23 +189,21 @@ func (a *Archiver) put(p *pacer, f *fileState) error {
 }
 
 // prepare returns the size of a file, and a function that writes it.
-func (a *Archiver) prepare(p *pacer, r *volume.Record, k volume.Kind) (size int64, write func(io.Writer) error, err error) {
+func (a *Archiver) prepare(l *loop, r *volume.Record, f *fileState) (size int64, write func(io.Writer) error, err error) {
 	previous := a.catalogue.Before(r)
 	if r.Number < a.Store.Base().Volumes { // its parts come over the network, and so only once
 		var file bytes.Buffer
-		size, err = volume.Write(&file, a.dropped(p, r, k, true), previous, r, k)
-		return size, func(to io.Writer) error { _, err := file.WriteTo(to); return err }, err
+		f.remade, err = volume.Write(&file, a.dropped(l, r, f.Kind, true), previous, r, f.Kind)
+		return int64(file.Len()), func(to io.Writer) error { _, err := file.WriteTo(to); return err }, err
 	}
 	// The history is read twice, so that a file takes neither memory nor room on a disk that may be nearly full.
-	size = int64(r.Size)
-	write = func(to io.Writer) (err error) {
-		src := a.local(p)
+	src := a.local(l)
+	defer src.Return()
+	size, err = volume.Size(src, r, f.Kind)
+	return size, func(to io.Writer) error {
+		src := a.local(l)
 		defer src.Return()
-		size, err = volume.Write(to, src, previous, r, k)
+		_, err := volume.Write(pacedWriter{to, l}, src, previous, r, f.Kind)
 		return err
-	}
-	if k != volume.Common {
-		err = write(io.Discard)
-	}
-	return size, write, err
+	}, err
 }

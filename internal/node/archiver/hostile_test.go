@@ -153,3 +153,34 @@ func TestAFirstDropWaitsForTheMount(t *testing.T) {
 		m.wantWhole()
 	})
 }
+
+// A stuck bucket gives the table of a file's first version, and never a page, as with a bad sector.
+type stuck struct{ *bucket }
+
+func (s stuck) Read(ctx context.Context, c archive.Copy, buf []byte, offset int64) error {
+	if c.Version == "\x00" && offset+int64(len(buf)) < c.Size {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return s.bucket.Read(ctx, c, buf, offset)
+}
+
+func TestReadsGetPastACopyThatOpensAndThenHangs(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.start(0, b)
+		time.Sleep(settle)
+		m.stop()
+		name := m.catalogue.At(0).Name(r.Genesis.ID(), volume.Common)
+		b.copies[name] = append(b.copies[name], b.copies[name][0])
+
+		reader := cold.NewReader(r.Genesis, m.catalogue, stuck{b})
+		var err error
+		for range 6 {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			_, err = reader.Unsealed(ctx, 1)
+			cancel()
+		}
+		ok(t, err)
+	})
+}

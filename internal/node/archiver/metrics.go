@@ -58,9 +58,9 @@ const samplePause = 6
 // countSeats keeps fewestSeats up to date. No node sees another operator's archive, so it asks the dealers for the
 // columns of a batch: in a volume that it picks by chance, and again in the one that was worst so far.
 func (a *Archiver) countSeats(ctx context.Context) {
-	pacer := newPacer(ctx)
+	loop := a.newLoop(ctx)
 	var worst *volume.Record
-	for pause := a.stagger * samplePause; pacer.sleep(time.Duration(pause * float64(a.Wait))); pause = samplePause {
+	for pause := a.stagger * samplePause; loop.sleep(time.Duration(pause * float64(a.Wait))); pause = samplePause {
 		dropped := a.Store.Base().Volumes
 		if dropped == 0 {
 			continue

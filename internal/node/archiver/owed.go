@@ -18,7 +18,7 @@ import (
 // them in its archive. Those that it verified before it was wiped need only be listed. It reads the others in full.
 
 const (
-	// owedAtOnce is how many volumes are looked for at once. The node's vote waits, so this work is not paced.
+	// owedAtOnce is how many volumes are looked for at once. The node's vote waits, so this work rests only for live trades.
 	owedAtOnce = 16
 	// owedPerMark is how many volumes lie between two notes of the progress.
 	owedPerMark = 1024
@@ -55,9 +55,9 @@ func (a *Archiver) settleVolumes(ctx context.Context) {
 	if !a.Store.OwesVolumes() {
 		return
 	}
-	pacer, began := newPacer(ctx), time.Now()
+	loop, began := a.newLoop(ctx), time.Now()
 	seat, listed := a.seat()
-	for !listed && pacer.sleep(time.Second) { // the decree that adds this node may come after the snapshot
+	for !listed && loop.sleep(time.Second) { // the decree that adds this node may come after the snapshot
 		seat, listed = a.seat()
 	}
 	owed, verified := a.Store.Base().Volumes, a.verified(seat)
@@ -67,13 +67,16 @@ func (a *Archiver) settleVolumes(ctx context.Context) {
 			left = append(left, n)
 		}
 		left = a.findVolumes(ctx, left, verified)
-		for len(left) > 0 && pacer.sleep(a.poll()) {
+		for len(left) > 0 && loop.sleep(a.poll()) {
 			left = a.findVolumes(ctx, left, 0) // a copy that was not there at first is not the one that was verified
 		}
 		if ctx.Err() != nil {
 			return
 		}
 		a.noteVerified(ctx, min(owed, from+owedPerMark))
+		a.mu.Lock()
+		clear(a.owed)
+		a.mu.Unlock()
 	}
 	if a.Store.SettleVolumes() == nil { // an error stops the store
 		a.noteVerified(ctx, a.Store.Base().Volumes) // with those that it has dropped meanwhile
@@ -122,13 +125,34 @@ func (a *Archiver) findVolume(ctx context.Context, number uint64, read bool) boo
 	return err == nil
 }
 
+// findFile reports whether an archive has a file. Once the archive has answered, the file is not asked for again: it is there, or the mender reports it.
 func (a *Archiver) findFile(ctx context.Context, f cold.File, read bool) bool {
+	a.mu.Lock()
+	found, known := a.owed[f]
+	a.mu.Unlock()
+	if known {
+		return found
+	}
 	copies, err := f.Site.Copies(ctx, a.catalogue.At(f.Volume), f.Kind)
-	if slices.ContainsFunc(copies, func(c archive.Copy) bool { return !read || a.verify(&pacer{ctx: ctx, hurried: true}, f, c) == nil }) {
-		return true
+	if err != nil {
+		return false
 	}
-	if err == nil {
-		a.suspect(f)
+	l := a.newLoop(ctx)
+	l.hurried = true
+	found = slices.ContainsFunc(copies, func(c archive.Copy) bool { return !read || a.verify(l, f, c) == nil })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.owed[f] = found
+	if !found {
+		a.suspects = append(a.suspects, f)
 	}
-	return false
+	return found
+}
+
+func (a *Archiver) noteMended(f cold.File) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, known := a.owed[f]; known {
+		a.owed[f] = true
+	}
 }

@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
@@ -37,10 +39,12 @@ func ok(t testing.TB, err error) {
 // A rig is a real ledger of four seats, all of whose nodes have one operator.
 type rig struct {
 	*ledgertest.Ledger
-	t         *testing.T
-	state     *ledger.State
-	resealed  map[uint64]*ledger.Block // with another quorum's seal, as the second node of each pool has them
-	peersAway atomic.Bool
+	t          *testing.T
+	state      *ledger.State
+	resealed   map[uint64]*ledger.Block // with another quorum's seal, as the second node of each pool has them
+	peersAway  atomic.Bool
+	searches   atomic.Int64 // for blocks and columns
+	searchTime atomic.Int64 // that each takes
 }
 
 func newRig(t *testing.T) *rig {
@@ -106,7 +110,7 @@ func (r *rig) open(fsys disk.FS, i int, archives ...archive.Archive) *member {
 	m := &member{rig: r, seat: i % 4}
 	m.Archiver = New(Config{
 		Options: Options{Archives: archives, VolumeTrades: volumeTrades, HotVolumes: 1},
-		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Marks: m, Log: slog.New(slog.DiscardHandler),
+		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Marks: m, Pacer: pacer.New(), Log: slog.New(slog.DiscardHandler),
 	})
 	m.stop = func() { s.Close() }
 	r.t.Cleanup(func() { m.stop() })
@@ -133,6 +137,15 @@ func (r *rig) start(i int, archives ...archive.Archive) *member {
 
 var errPeersAway = errors.New("no other node answers")
 
+func (r *rig) search() error {
+	r.searches.Add(1)
+	time.Sleep(time.Duration(r.searchTime.Load()))
+	if r.peersAway.Load() {
+		return errPeersAway
+	}
+	return nil
+}
+
 func (m *member) Stocked() {}
 
 func (m *member) Verified() watermark.Verified {
@@ -146,11 +159,15 @@ func (m *member) SetVerified(v watermark.Verified) error {
 
 func (m *member) State() *ledger.State { return m.rig.state }
 
-func (m *member) FetchBlock(_ context.Context, height uint64, check func(*ledger.Block) error) (*ledger.Block, error) {
-	if m.rig.peersAway.Load() {
-		return nil, errPeersAway
+func (m *member) FetchBlocks(_ context.Context, first uint64, count int, _ bool, check func([]ledger.Block) error) (*remote.BlocksReply, error) {
+	if err := m.rig.search(); err != nil {
+		return nil, err
 	}
-	return m.rig.Block(height), check(m.rig.Block(height))
+	run := new(remote.BlocksReply)
+	for i := range uint64(count) {
+		run.Blocks = append(run.Blocks, *m.rig.Block(first + i))
+	}
+	return run, check(run.Blocks)
 }
 
 func (m *member) FetchManifest(_ context.Context, _ uint64, c *batch.Certificate) (*batch.Manifest, error) {
@@ -158,10 +175,22 @@ func (m *member) FetchManifest(_ context.Context, _ uint64, c *batch.Certificate
 }
 
 func (m *member) FetchColumns(_ context.Context, id batch.ID, _ *batch.Manifest) ([]batch.Column, error) {
-	if m.rig.peersAway.Load() {
-		return nil, errPeersAway
+	if err := m.rig.search(); err != nil {
+		return nil, err
 	}
 	return []batch.Column{m.rig.Column(id, m.seat)}, nil
+}
+
+// FetchBundles leaves the first batch to be asked for singly.
+func (m *member) FetchBundles(_ context.Context, ids []batch.ID, _ []*batch.Manifest) map[batch.ID][]batch.Column {
+	if m.rig.search() != nil {
+		return nil
+	}
+	columns := make(map[batch.ID][]batch.Column)
+	for _, id := range ids[1:] {
+		columns[id] = []batch.Column{m.rig.Column(id, m.seat)}
+	}
+	return columns
 }
 
 func (m *member) CountHolders(context.Context, batch.ID, *batch.Manifest) (int, bool) { return 3, true }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -18,23 +20,24 @@ type sourceError struct{ cause error }
 func (e sourceError) Error() string { return e.cause.Error() }
 
 // verify reads a whole copy, and checks that every read of it would succeed. It fails with volume.ErrFalse if not.
-func (a *Archiver) verify(p *pacer, f cold.File, c archive.Copy) error {
+// If the copy has a root that is known to be true, its hashes are enough.
+func (a *Archiver) verify(l *loop, f cold.File, c archive.Copy, trueRoots ...digest.Hash) error {
 	r := a.catalogue.At(f.Volume)
-	file, err := f.Site.Open(p.ctx, r, f.Kind, c)
+	file, err := f.Site.Open(l.ctx, r, f.Kind, c)
 	if err != nil {
 		return err
 	}
-	v := verifier{Archiver: a, pacer: p, cursor: file.Cursor(), seat: int(f.Kind)}
-	if f.Kind == volume.Common {
+	v := verifier{Archiver: a, loop: l, cursor: file.Cursor(), seat: int(f.Kind)}
+	if f.Kind == volume.Common || slices.Contains(trueRoots, file.Root) {
 		for page := 0; page < file.Pages() && err == nil; page++ {
-			_, err = v.cursor.Page(p.ctx, page)
-			err = errors.Join(err, p.pace())
+			_, err = v.cursor.Page(l.ctx, page)
+			err = errors.Join(err, l.pace())
 		}
 		return err
 	}
-	v.src = a.dropped(p, r, f.Kind, false)
+	v.src = a.dropped(l, r, f.Kind, false)
 	if f.Volume >= a.Store.Base().Volumes {
-		local := a.local(p)
+		local := a.local(l)
 		defer local.Return()
 		v.src, v.local = local, true
 	}
@@ -57,7 +60,7 @@ func (a *Archiver) verify(p *pacer, f cold.File, c archive.Copy) error {
 // A verifier checks a file of seals or of columns. What equals the node's own copy needs no arithmetic.
 type verifier struct {
 	*Archiver
-	pacer  *pacer
+	loop   *loop
 	cursor *volume.Cursor
 	seat   int
 	src    volume.Source
@@ -65,11 +68,11 @@ type verifier struct {
 }
 
 func (v *verifier) checkSeal(b *ledger.Block) error {
-	value, err := v.cursor.Get(v.pacer.ctx, volume.BlockKey(b.Header.Height))
+	value, err := v.cursor.Get(v.loop.ctx, volume.BlockKey(b.Header.Height))
 	if err != nil || v.local && bytes.Equal(value, wire.Marshal(&b.Seal)) {
 		return err
 	}
-	c, err := v.committee(v.pacer.ctx, b.Header.Epoch)
+	c, err := v.committee(v.loop.ctx, b.Header.Epoch)
 	if err != nil {
 		return sourceError{err}
 	}
@@ -89,7 +92,7 @@ func (v *verifier) checkColumns(b *ledger.Block) error {
 }
 
 func (v *verifier) checkBatch(entry *ledger.Allotment) error {
-	value, err := v.cursor.Get(v.pacer.ctx, volume.BatchKey(entry.Height, entry.Batch))
+	value, err := v.cursor.Get(v.loop.ctx, volume.BatchKey(entry.Height, entry.Batch))
 	if err != nil {
 		return err
 	}

@@ -265,6 +265,15 @@ func TestCatchingUpOverAnyLink(t *testing.T) {
 	})
 }
 
+// With these seeds, liars' first late answers come before the link's rate has been measured.
+func TestLateAnswersInTheFirstSecondDoNotShutAFastLinksWindow(t *testing.T) {
+	t.Parallel()
+	peak := contents{batches: 4, manifestBytes: 107 << 10, columnBytes: 96 << 10, syncTime: 20 * time.Millisecond}
+	for _, seed := range []uint64{1, 40, 246, 568} {
+		catchUpOver(t, peak, 20, func() liar { return trickler{} }, false, seed)
+	}
+}
+
 // The round trip of these is that of a link through a geostationary satellite.
 var (
 	farAt500  = ledger{"500 trades a second", contents{batches: 4, manifestBytes: 6 << 10, columnBytes: 4 << 10, syncTime: 20 * time.Millisecond, roundTrip: 600 * time.Millisecond}}

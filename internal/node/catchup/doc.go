@@ -5,8 +5,8 @@
 // A standby, a dealer that fell behind, and a node with an old or empty disk all
 // get blocks by a [Pull]. They differ only in which rule asks for one:
 //
-//   - The survey asks every dealer for its height, once. The node may vote when a
-//     quorum, itself included, has told it a height that it has since reached.
+//   - The survey asks every dealer for its height. The node may vote when a quorum, itself included, has told
+//     it a height that it has since reached. While no block comes, it asks those ahead again every 3 s.
 //   - The chase pulls bare blocks from a node that claims to be ahead, and if the reply is full,
 //     several ranges at once from any dealers (ranges.go). Their manifests are fetched by hash,
 //     unless the node is far behind and they are small. The ranges reach at least as far as over f dealers have said.
@@ -31,7 +31,8 @@
 // one that does not lie, and the survey waits for that dealer's height. So the node
 // votes at that block or later. A node that has lost blocks knows so by its watermark:
 // it does not count itself, and the driver reports no height for it. So damage on
-// every dealer delays the survey, but does not roll the ledger back.
+// every dealer delays the survey, but does not roll the ledger back. That holds for
+// any answer since the node started, so the survey may keep each dealer's least.
 //
 // The argument covers one committee. If a node catches up with dealers that are
 // all a block short of closing their epoch, it then follows later epochs as any

@@ -114,3 +114,72 @@ func TestDealersThatAreAheadHoldANodeBackWhileTheySaySo(t *testing.T) {
 		}
 	}
 }
+
+// surveyOfFour runs a dealer for a minute, or until it may vote. Seat 1 is at height 10 and seat 3 is
+// silent, so it needs seat 2. It returns how long that took, and how often seat 2 was asked.
+func surveyOfFour(own func(time.Duration) uint64, told func(time.Duration) (height uint64, proven bool)) (took time.Duration, asked int) {
+	view := View{Committee: new(committee.Committee), Dealer: true}
+	for seat := range byte(4) {
+		dealer := committee.Node{Key: sign.PublicKey{2: seat}}
+		view.Committee.Seats = append(view.Committee.Seats, committee.Seat{Node: dealer})
+		view.Pools = append(view.Pools, []committee.Node{dealer})
+	}
+	began := time.Unix(0, 0)
+	p := New(view.Pools[0][0].Key, rand.New(rand.NewPCG(1, 2)), began)
+	for ; took < time.Minute; took += retryPause {
+		now := began.Add(took)
+		view.Height, view.Fetched = own(took), own(took)
+		out := p.Step(now, view)
+		if out.MayVote {
+			break
+		}
+		for _, q := range out.Questions {
+			height, counts := uint64(10), q.To.Key[2] == 1
+			if q.To.Key[2] == 2 {
+				asked++
+				height, counts = told(took)
+			}
+			p.Answered(now, q, height, counts)
+		}
+		for _, pull := range out.Pulls {
+			p.Ended(now, pull, false)
+		}
+	}
+	return took, asked
+}
+
+func TestAHeightIsWaitedForUntilItsDealerTakesItBack(t *testing.T) {
+	const dropped = 20 * time.Second
+	for _, c := range []struct {
+		name          string
+		later         uint64
+		proven, votes bool
+	}{
+		{"it has dropped the block", 10, true, true},
+		{"it still has the block", 11, true, false},
+		{"it no longer answers under its voting key", 10, false, false},
+	} {
+		took, asked := surveyOfFour(func(time.Duration) uint64 { return 10 }, func(at time.Duration) (uint64, bool) {
+			if at < dropped {
+				return 11, true
+			}
+			return c.later, c.proven
+		})
+		if c.votes && (took < dropped || took > dropped+4*time.Second) || !c.votes && took < time.Minute {
+			t.Errorf("%s: the node waited for %v", c.name, took)
+		}
+		if c.proven && asked > 1+int(took/loneliness) {
+			t.Errorf("%s: it was asked %d times in %v", c.name, asked, took)
+		}
+	}
+}
+
+func TestANodeNeedNotOvertakeABusyLedger(t *testing.T) {
+	ahead := func(at time.Duration) (uint64, bool) { return 15 + uint64(at/retryPause), true }
+	for _, perBlock := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		took, asked := surveyOfFour(func(at time.Duration) uint64 { return 10 + uint64(at/perBlock) }, ahead)
+		if took < 5*perBlock || took > 5*perBlock+time.Second || perBlock < loneliness && asked != 1 {
+			t.Errorf("five blocks behind, with one in %v, the node asked %d times and waited for %v", perBlock, asked, took)
+		}
+	}
+}

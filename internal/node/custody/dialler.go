@@ -17,7 +17,7 @@ import (
 const diallingShare = 0.8
 
 // A dialler has a winner dial the others ahead of time, for votes and for spares, so that their first
-// block and batches are prompt. That is 8,064 handshakes among 64. Without a notice, it dials for votes at once.
+// block and batches are prompt. That is 8,064 handshakes among 64. Without a notice, it dials each for votes once that one has offered.
 type dialler struct {
 	network peer.Network
 	self    sign.PublicKey
@@ -37,8 +37,13 @@ func (d *dialler) step(ctx context.Context, s *ledger.State) {
 	if notice > 0 {
 		count = int(float64(count) * min(1, time.Since(d.noticed).Seconds()/notice.Seconds()/diallingShare))
 	}
+	offered := s.Handover.Status().Offered
 	for i := 1; own >= 0 && i <= count; i++ {
-		winner := remote.At(d.network, winners[(own+i)%len(winners)])
+		seat := (own + i) % len(winners)
+		if notice == 0 && !offered.Has(seat) {
+			continue
+		}
+		winner := remote.At(d.network, winners[seat])
 		winner.Up()
 		if notice == 0 || i <= d.reached {
 			continue

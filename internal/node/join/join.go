@@ -46,6 +46,9 @@ type Config struct {
 	FS      disk.FS
 	Dir     string // of a store that has no block, and is not open
 	Held    uint64 // the last height that the node has ever held, by its watermark
+
+	// Founding is for a node of genesis that has never held a block. It asks only the founders and its seeds for the tip.
+	Founding bool
 }
 
 // Run makes the store begin at a snapshot, and reports whether it did. If no snapshot can be had it leaves
@@ -106,7 +109,12 @@ func (c *Config) findTip(ctx context.Context, verifier *ledger.Verifier) (*follo
 			epoch = verifier.Latest().Epoch
 		}
 	}()
-	return follow.FindTip(ctx, c.Network, c.Genesis, verifier, c.Seeds...)
+	// While a ledger is being founded no node has a block, so each would go on to dial all the others, and keep those links for minutes.
+	standbys := c.Genesis
+	if c.Founding {
+		standbys = new(genesis.Genesis)
+	}
+	return follow.FindTip(ctx, c.Network, standbys, verifier, c.Seeds...)
 }
 
 // poll returns the first offer that a threshold of dealers make, if any, and whether to take that for their answer.

@@ -111,7 +111,7 @@
 // TestADealerThatIsShortOfRoomFollowsTheOrderOrStops.
 //
 // A gateway repeats a delivery that met no_room once a second. If the dealers that say so, with those out of reach,
-// leave no quorum, it stops repeating and fails the trades as unavailable, naming the cause.
+// leave no quorum, it recalls the batch from all dealers and fails its trades as unavailable, naming the cause.
 //
 // # A full disk
 //

@@ -123,7 +123,7 @@ func TestAQuorumsForgeriesAreCaught(t *testing.T) {
 			l.Seal(b, l.Signers())
 			l.Blocks = append(l.Blocks, b)
 			from := remotetest.Serving(l)
-			if err := follow.Order(t.Context(), from, l.Genesis, func(uint64, share.ID) error { return nil }); err != nil {
+			if err := follow.OrderTo(t.Context(), from, l.Genesis, follow.Tip{}, func(uint64, share.ID) error { return nil }); err != nil {
 				t.Fatalf("the forgery does not even pass for sealed: %v", err)
 			}
 			tally, err := run(t, l)

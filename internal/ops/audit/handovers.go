@@ -15,10 +15,8 @@ import (
 // the secrecy of the chain key, as the proof of a single committee does.
 func Handovers(ctx context.Context, from remote.Node, g *genesis.Genesis, visit func(*ledger.ProvenCommittee) error) error {
 	// The end has a verifier of its own, so that the walk's knows only what the walk has shown.
-	var last *ledger.ProvenCommittee
-	err := follow.Persist(ctx, func() (err error) {
-		last, err = follow.Latest(ctx, from, ledger.NewHintVerifier(g))
-		return err
+	last, err := follow.Persist(ctx, func() (*ledger.ProvenCommittee, error) {
+		return follow.Latest(ctx, from, ledger.NewHintVerifier(g))
 	})
 	if err != nil {
 		return err
@@ -26,11 +24,7 @@ func Handovers(ctx context.Context, from remote.Node, g *genesis.Genesis, visit 
 	v := ledger.NewVerifier(g)
 	for range last.Epoch {
 		// The verifier is pinned to the committee before, and refuses a step from any other.
-		var c *ledger.ProvenCommittee
-		err := follow.Persist(ctx, func() (err error) {
-			c, err = follow.Next(ctx, from, v)
-			return err
-		})
+		c, err := follow.Persist(ctx, func() (*ledger.ProvenCommittee, error) { return follow.Next(ctx, from, v) })
 		if err != nil {
 			return err
 		}

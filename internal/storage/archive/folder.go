@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,12 +12,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
 const (
 	// maxBlocked bounds the calls that wait for a folder's file system, which may be a network's and hang.
 	maxBlocked = 128
+	// writeBytes holds nearly any page of a volume, which then takes one write.
+	writeBytes = 128 << 10
 	// staleDraft is the age at which a draft counts as left by a crash.
 	staleDraft = 24 * time.Hour
 	// labelFile tells an archive's folder from a bare mount point. No node makes it, since none can tell them apart.
@@ -26,7 +29,7 @@ const (
 )
 
 // A Folder is an archive in a file system. A name is a subfolder, and each copy is a file there that is
-// named for its hash, so equal copies are kept once. Whoever can write to it can also delete.
+// named for its checksum, so equal copies are kept once. That need not resist forgery, since whoever can write there can also delete.
 type Folder struct {
 	fs      disk.FS
 	dir     string
@@ -100,7 +103,7 @@ func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int6
 		draft := f.fs.PathJoin(dir, rand.Text()+disk.DraftSuffix)
 		version, err := f.writeDraft(draft, data, size)
 		if err == nil {
-			err = f.fs.Rename(draft, f.fs.PathJoin(dir, version))
+			version, err = f.install(draft, dir, version)
 		}
 		if err != nil {
 			_ = f.fs.Remove(draft) // otherwise a later List removes it
@@ -110,20 +113,49 @@ func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int6
 	})
 }
 
+// install names a draft for its checksum, and returns that version. A decayed copy
+// does not pass its version on, since the nodes that have found it false would not read it again.
+func (f *Folder) install(draft, dir, checksum string) (version string, err error) {
+	path := f.fs.PathJoin(dir, checksum)
+	if !f.decayed(path, checksum) {
+		return checksum, f.fs.Rename(draft, path)
+	}
+	version = checksum + "-" + rand.Text()
+	if err := f.fs.Rename(draft, f.fs.PathJoin(dir, version)); err != nil {
+		return "", err
+	}
+	if err := disk.SyncDir(f.fs, dir); err != nil {
+		return "", err
+	}
+	_ = f.fs.Remove(path) // otherwise reads pass over it
+	return version, nil
+}
+
+func (f *Folder) decayed(path, checksum string) bool {
+	file, err := f.fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	hash := xxhash.New()
+	_, err = io.Copy(hash, file)
+	return err == nil && hex.EncodeToString(hash.Sum(nil)) != checksum
+}
+
 func (f *Folder) writeDraft(path string, data io.Reader, size int64) (version string, err error) {
 	file, err := f.fs.Create(path, disk.Category)
 	if err != nil {
 		return "", err
 	}
-	hash := sha256.New()
-	written, err := io.Copy(io.MultiWriter(hash, file), data)
+	hash := xxhash.New()
+	written, err := io.CopyBuffer(io.MultiWriter(hash, file), data, make([]byte, min(size+1, writeBytes)))
 	if err == nil && written != size {
 		err = fmt.Errorf("%d bytes came, and not %d", written, size)
 	}
 	if err == nil {
 		err = file.Sync()
 	}
-	return hex.EncodeToString(hash.Sum(nil)[:16]), errors.Join(err, file.Close())
+	return hex.EncodeToString(hash.Sum(nil)), errors.Join(err, file.Close())
 }
 
 // List implements Archive.
@@ -143,7 +175,7 @@ func (f *Folder) List(ctx context.Context, name string) ([]Copy, error) {
 				return nil, err
 			case !strings.HasSuffix(version, disk.DraftSuffix):
 				copies, times[version] = append(copies, Copy{name, version, info.Size()}), info.ModTime()
-			case time.Since(info.ModTime()) > staleDraft:
+			case !info.ModTime().IsZero() && time.Since(info.ModTime()) > staleDraft: // a new draft may have no time yet
 				_ = f.fs.Remove(path) // it only takes room
 			}
 		}

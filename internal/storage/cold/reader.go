@@ -71,6 +71,7 @@ type fileKey struct {
 type openFile struct {
 	*volume.File
 	site *Site
+	sole bool // the site listed no other copy
 }
 
 // NewReader returns a Reader of the volumes in a catalogue.
@@ -93,6 +94,13 @@ func (r *Reader) TakeDoubts() map[File]bool {
 	doubts := r.doubts
 	r.doubts = make(map[File]bool)
 	return doubts
+}
+
+// ClearDoubt forgets the reads that have missed a file, since it has been found whole after them.
+func (r *Reader) ClearDoubt(f File) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.doubts, f)
 }
 
 // withFile calls use with one copy of a file after another, until it succeeds. Unless the caller
@@ -126,6 +134,8 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 		// A read that was given up says nothing against the copy. Opening that again would add to the load of a slow archive.
 		if err != nil && attempt.Err() == nil {
 			err = r.trySite(attempt, site, v, k, use)
+		} else if err != nil && last.site == site && !last.sole && errors.Is(attempt.Err(), context.DeadlineExceeded) {
+			r.files.remove(fileKey{v.Number, k}) // it may hang for good, and hide a copy that does not
 		}
 		cancel()
 		if err == nil {
@@ -151,7 +161,7 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 		f, err := site.Open(ctx, v, k, c)
 		if err == nil {
 			if err = use(ctx, f); err == nil || ctx.Err() != nil {
-				r.files.put(key, openFile{f, site}, (8+f.Pages())*bytesPerPageRef)
+				r.files.put(key, openFile{f, site, len(copies) == 1}, (8+f.Pages())*bytesPerPageRef)
 			}
 		}
 		if err == nil {

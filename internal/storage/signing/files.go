@@ -49,10 +49,14 @@ func (f files) read() (summary, error) {
 
 // replace durably puts a new file in place of the record, and touches no sector of the old one.
 func (f files) replace(content []byte) error {
-	if err := disk.MakeDir(f.fs, f.dir); err != nil {
+	path := f.path(recordName)
+	_, err := f.fs.Stat(path)
+	if err != nil { // or else the directory was durable before that record was written
+		err = disk.MakeDir(f.fs, f.dir)
+	}
+	if err != nil {
 		return err
 	}
-	path := f.path(recordName)
 	draft, err := f.fs.Create(path+disk.DraftSuffix, disk.Category)
 	if err != nil {
 		return err
@@ -78,11 +82,13 @@ func epochOf(name string, formats ...string) (epoch uint64, ok bool) {
 
 // removeOld removes the CometBFT engine's files, so that it would abstain, and the records of
 // past epochs. It spares that of the previous epoch, whose engine may not have stopped yet.
+// Only the first kind needs a sync, since a past epoch's record does no harm if it comes back.
 func (f files) removeOld() error {
 	names, err := f.fs.List(f.dir)
 	if err != nil {
 		return err
 	}
+	imported := false
 	for _, name := range names {
 		own, isOwn := epochOf(name, recordName)
 		old, isOld := epochOf(name, cometRecordName, cometSpareName, cometLogName)
@@ -90,7 +96,11 @@ func (f files) removeOld() error {
 			if err := f.fs.Remove(f.fs.PathJoin(f.dir, name)); err != nil {
 				return err
 			}
+			imported = imported || isOld
 		}
+	}
+	if !imported {
+		return nil
 	}
 	return disk.SyncDir(f.fs, f.dir)
 }

@@ -110,7 +110,8 @@ func (s *Store) readMirror() (r ibft.Record, known bool) {
 // rewrite makes the record durable in both places, and only then removes the files of the CometBFT engine. A sync
 // of the old file would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
 func (s *Store) rewrite() error {
-	content := s.files.fill(s.summary(s.record), proofsAt)
+	data := s.summary(s.record)
+	content := s.files.fill(data, proofsAt)
 	if s.record.Lock.Block != nil {
 		proof := encodeProof(s.record.Lock)
 		if err := s.setSpare(proof); err != nil {
@@ -119,10 +120,7 @@ func (s *Store) rewrite() error {
 		content = append(content, frame(proof)...)
 	}
 	s.proof = extent{proofsAt, len(content)}
-	if err := s.files.replace(content); err != nil {
-		return err
-	}
-	if err := s.cfg.Mirror.SetRecord(s.files.epoch, s.record.Height, s.summary(s.record)); err != nil {
+	if err := s.writeBoth(data, func() error { return s.files.replace(content) }); err != nil {
 		return err
 	}
 	if err := s.files.removeOld(); err != nil {
@@ -168,9 +166,15 @@ func (s *Store) save(r ibft.Record) error {
 		}
 	}
 	s.record, s.slot = r, 1-s.slot
-	data, mirrored := s.summary(r), make(chan error, 1)
-	go func() { mirrored <- s.cfg.Mirror.SetRecord(s.files.epoch, r.Height, data) }()
-	err := s.files.write(s.file, s.slot, data)
+	data := s.summary(r)
+	return s.writeBoth(data, func() error { return s.files.write(s.file, s.slot, data) })
+}
+
+// writeBoth gives the mirror the record's summary while the file is written. A start merges the two, so either may come first.
+func (s *Store) writeBoth(data []byte, writeFile func() error) error {
+	mirrored := make(chan error, 1)
+	go func() { mirrored <- s.cfg.Mirror.SetRecord(s.files.epoch, s.record.Height, data) }()
+	err := writeFile()
 	return errors.Join(err, <-mirrored)
 }
 

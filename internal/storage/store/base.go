@@ -24,6 +24,9 @@ import (
 // ErrArchived means that what was asked for is at or below the base. It says nothing about whether that exists.
 var ErrArchived = errors.New("it has moved to the archive")
 
+// ErrBaseDecayed means that no copy is left of what says which volumes were dropped. Such a store cannot be opened.
+var ErrBaseDecayed = fmt.Errorf("%w in every copy", ErrCorrupt)
+
 // BaseFiles have the same contents, so that damage to one costs nothing.
 var BaseFiles = [2]string{"base", "base.copy"}
 
@@ -121,7 +124,9 @@ func (s *Store) loadBase(fsys disk.FS) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			failure = err
+			if failure == nil || !errors.Is(err, ErrCorrupt) { // another failure may pass
+				failure = err
+			}
 			s.damaged.Add(1)
 			continue
 		}
@@ -150,7 +155,11 @@ func (s *Store) loadBase(fsys disk.FS) error {
 }
 
 func (s *Store) lostBase(cause error) error {
-	return fmt.Errorf("this history has dropped volumes, and both files that say which are unusable (%v); remove %s, and the node fetches it again: %w", cause, s.dir, ErrCorrupt)
+	kind := ErrCorrupt
+	if errors.Is(cause, ErrCorrupt) {
+		kind = ErrBaseDecayed
+	}
+	return fmt.Errorf("this history has dropped volumes, and both files that say which are unusable (%v); remove %s, and the node fetches it again: %w", cause, s.dir, kind)
 }
 
 // A Recall returns what the index holds of a dropped volume, and the closing blocks that the volume has.

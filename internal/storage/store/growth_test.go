@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"flag"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -16,6 +18,8 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/volume"
 )
@@ -33,7 +37,7 @@ const (
 type grower struct {
 	*Store
 	random
-	t         *testing.T
+	t         testing.TB
 	catalogue *volume.Catalogue
 	model     *ledger.Block
 	closing   *ledger.Block
@@ -46,7 +50,7 @@ type grower struct {
 	packing  time.Duration
 }
 
-func newGrower(t *testing.T, l *ledgertest.Ledger, batches, trades, perSecond int) *grower {
+func newGrower(t testing.TB, l *ledgertest.Ledger, batches, trades, perSecond int) *grower {
 	g := &grower{t: t, random: newRandom(1), closing: l.Closing(l.State.Committee.Epoch - 1), state: wire.Marshal(l.State), perSecond: perSecond}
 	for range batches {
 		var drafts []*share.Draft
@@ -115,8 +119,8 @@ func (g *grower) growTo(volumes uint64) {
 		r, err := p.Finish()
 		g.packing += time.Since(began)
 		must(g.t, errors.Join(err, g.catalogue.Append(*r)))
-		seals, noSeals := volume.Write(io.Discard, src, previous, r, volume.Seals)
-		seat, noSeat := volume.Write(io.Discard, src, previous, r, 30)
+		seals, noSeals := volume.Size(src, r, volume.Seals)
+		seat, noSeat := volume.Size(src, r, 30)
 		must(g.t, errors.Join(noSeals, noSeat))
 		// Nine seats' pools span two operators, as `genesis assemble` lays 600 nodes out.
 		g.archived += growthOperators*(int64(r.Size)+seals) + (growthSeats+growthOperators-1)*seat
@@ -178,6 +182,71 @@ func TestGrowthWithAnArchive(t *testing.T) {
 				c.from, c.to, grown, float64(looseAfter-looseBefore)/added, float64(g.archived)/all, copies, float64(g.packing.Microseconds())/all)
 			if c.name == "peak" && (grown > 30 || copies > 5) {
 				t.Error("that is over 30 bytes, or over 5 times")
+			}
+		})
+	}
+}
+
+// BenchmarkVolume times each step for one full volume of the peak's blocks. Every node packs and reads back, and one sibling puts.
+func BenchmarkVolume(b *testing.B) {
+	l := ledgertest.New(b, growthSeats)
+	l.Handover()
+	g := newGrower(b, l, 6, 333, 20_000)
+	for g.nextPosition() <= 2*(volume.DefaultTrades+6*333) {
+		g.add(g.model)
+	}
+	src := storeSource{g.Borrow()}
+	defer src.Return()
+	pack := func(previous *volume.Record) *volume.Record {
+		p := volume.NewPacker(previous, io.Discard)
+		for !p.Full(volume.DefaultTrades) {
+			must(b, p.Add(src))
+		}
+		r, err := p.Finish()
+		must(b, err)
+		return r
+	}
+	first := pack(nil)
+	r := pack(first)
+	run := func(name string, step func()) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				step()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(r.Trades()), "ns/trade")
+		})
+	}
+	run("pack", func() { pack(first) })
+	site := &cold.Site{Archive: archive.NewFolder(disk.OS, b.TempDir())}
+	for _, k := range []volume.Kind{volume.Common, 30} {
+		put := func() archive.Copy {
+			size, err := volume.Size(src, r, k)
+			must(b, err)
+			c, err := site.Store(b.Context(), r, k, size, func(to io.Writer) error {
+				_, err := volume.Write(to, src, first, r, k)
+				return err
+			})
+			must(b, err)
+			return c
+		}
+		run("put "+k.String(), func() {
+			must(b, os.RemoveAll(site.String()))
+			put()
+		})
+		c := put()
+		run("read "+k.String(), func() {
+			f, err := site.Open(b.Context(), r, k, c)
+			must(b, err)
+			for page, cursor := 0, f.Cursor(); page < f.Pages(); page++ {
+				_, err := cursor.Page(b.Context(), page)
+				must(b, err)
+			}
+		})
+		page := make([]byte, 64<<10)
+		run("only hash "+k.String(), func() {
+			for range c.Size / int64(len(page)) {
+				sha256.Sum256(page)
 			}
 		})
 	}

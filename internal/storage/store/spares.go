@@ -61,6 +61,7 @@ type Spares struct {
 	logs    []*spareLog                  // oldest first
 	current map[sign.PublicKey]*spareLog // by gateway, the one that is written to
 	listed  bool                         // logs includes those of earlier runs
+	made    bool                         // dir is known to be durable
 	next    uint64                       // the number of the next log
 	room    int64                        // the cap, as of the last look at the disk
 	records []byte                       // the last that were written, for their memory
@@ -310,13 +311,16 @@ func (s *Spares) prepare(round uint64, gateway sign.PublicKey, size int64) error
 	if s.current[gateway] != nil {
 		return nil
 	}
-	if err := disk.MakeDir(s.fs, s.dir); err != nil {
-		return err
+	if !s.made {
+		if err := disk.MakeDir(s.fs, s.dir); err != nil {
+			return err
+		}
 	}
 	l := &spareLog{number: s.next, round: round, gateway: gateway, records: make(map[batch.ID][]spareRecord)}
 	var marker segment.Marker
 	rand.Read(marker[:])
 	log, err := segment.Open(s.fs, s.path(l), marker, math.MaxUint32)
+	s.made = err == nil
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,9 @@ type Writer struct {
 	table table
 	size  int64
 	err   error
+
+	value    []byte // for encode
+	unhashed bool   // only the size is wanted
 }
 
 // NewWriter returns a Writer that writes whole pages to w.
@@ -86,12 +89,21 @@ func (w *Writer) Put(key, value []byte) error {
 	return w.err
 }
 
+// encode is Put for a value that has yet to be encoded. It returns the size of that.
+func (w *Writer) encode(key []byte, v wire.Value) (int, error) {
+	w.value = wire.Append(w.value[:0], v)
+	return len(w.value), w.Put(key, w.value)
+}
+
 func (w *Writer) endPage() {
 	if len(w.page) == 0 {
 		return
 	}
 	ref := &w.table[len(w.table)-1]
-	ref.size, ref.hash = len(w.page), digest.Sum(digest.VolumePage, w.page)
+	ref.size = len(w.page)
+	if !w.unhashed {
+		ref.hash = digest.Sum(digest.VolumePage, w.page)
+	}
 	w.write(w.page)
 	w.page = w.page[:0]
 }

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -59,27 +59,23 @@ type Packer struct {
 	out     *Writer
 	record  Record
 	nominal int // bytes of all three files
-	value   []byte
 
 	closings, positions [][2]uint64
 	batches             []Ordered
 	trades              []packedTrade
 }
 
-type packedTrade struct {
-	id     share.ID
-	offset uint32
-}
-
 // NewPacker begins the volume after another, or the first one if previous is nil.
 func NewPacker(previous *Record, to io.Writer) *Packer {
 	r := Record{FirstHeight: 1, FirstPosition: 1, LowestBirth: math.MaxUint32}
+	var trades []packedTrade
 	if previous != nil {
+		trades = make([]packedTrade, 0, previous.Trades()*17/16) // growing it would allocate five times as much
 		r.Number, r.Previous = previous.Number+1, previous.Hash()
 		r.FirstHeight, r.FirstPosition = previous.LastHeight+1, previous.EndPosition
 	}
 	r.LastHeight, r.EndPosition = r.FirstHeight-1, r.FirstPosition
-	return &Packer{out: NewWriter(to), record: r}
+	return &Packer{out: NewWriter(to), record: r, trades: trades}
 }
 
 // Next returns the height of the block that Add takes.
@@ -117,9 +113,9 @@ func (p *Packer) Add(src Source) error {
 }
 
 func (p *Packer) put(key []byte, v wire.Value) error {
-	p.value = wire.Append(p.value[:0], v)
-	p.nominal += len(p.value)
-	return p.out.Put(key, p.value)
+	size, err := p.out.encode(key, v)
+	p.nominal += size
+	return err
 }
 
 func (p *Packer) addBatches(src Source, b *ledger.Block) error {
@@ -169,7 +165,8 @@ func (p *Packer) addTrades(a *ledger.Allotment, m *batch.Manifest) {
 
 // Finish writes the rest of the file, and returns the volume's record.
 func (p *Packer) Finish() (*Record, error) {
-	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(p.value[:0], n) }
+	value := make([]byte, 0, 8)
+	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(value, n) }
 	for _, c := range p.closings {
 		_ = p.out.Put(ClosingKey(c[0]), number(c[1])) // Close returns the first error
 	}
@@ -180,45 +177,54 @@ func (p *Packer) Finish() (*Record, error) {
 	for _, at := range p.positions {
 		_ = p.out.Put(PositionKey(at[0]), number(at[1]))
 	}
-	slices.SortFunc(p.trades, func(a, b packedTrade) int {
-		if order := cmp.Compare(binary.BigEndian.Uint64(a.id[:]), binary.BigEndian.Uint64(b.id[:])); order != 0 {
-			return order
-		}
-		return slices.Compare(a.id[:], b.id[:])
-	})
 	key := append(make([]byte, 0, maxKey), tradeSection)
-	for i := range p.trades {
-		_ = p.out.Put(append(key, p.trades[i].id[:]...), binary.BigEndian.AppendUint32(p.value[:0], p.trades[i].offset))
-	}
+	sortTrades(p.trades, 0, func(run []packedTrade) {
+		for i := range run {
+			_ = p.out.Put(append(key, run[i].id[:]...), binary.BigEndian.AppendUint32(value, run[i].offset))
+		}
+	})
 	r := p.record
 	root, size, err := p.out.Close()
 	r.Root, r.Size = root, uint64(size)
 	return &r, err
 }
 
-// Write writes one file of a volume, given the record before it or nil, and returns its size.
+// Write writes one file of a volume, given the record before it or nil, and returns its root.
 // It fails if a common file turns out not to be the volume's.
-func Write(to io.Writer, src Source, previous, r *Record, k Kind) (size int64, err error) {
+func Write(to io.Writer, src Source, previous, r *Record, k Kind) (root digest.Hash, err error) {
 	if k == Common {
-		return int64(r.Size), writeCommon(to, src, previous, r)
+		return r.Root, writeCommon(to, src, previous, r)
 	}
-	out := NewWriter(to)
+	root, _, err = writeOwn(NewWriter(to), src, r, k)
+	return root, err
+}
+
+// Size returns how much Write would write. It hashes nothing.
+func Size(src Source, r *Record, k Kind) (size int64, err error) {
+	if k == Common {
+		return int64(r.Size), nil
+	}
+	_, size, err = writeOwn(&Writer{to: io.Discard, unhashed: true}, src, r, k)
+	return size, err
+}
+
+// writeOwn writes a file of seals or of columns.
+func writeOwn(out *Writer, src Source, r *Record, k Kind) (root digest.Hash, size int64, err error) {
 	for height := r.FirstHeight; height <= r.LastHeight && err == nil; height++ {
 		var b *ledger.Block
 		b, err = src.Block(height)
 		switch {
 		case err != nil:
 		case k == Seals:
-			err = out.Put(BlockKey(height), wire.Marshal(&b.Seal))
+			_, err = out.encode(BlockKey(height), &b.Seal)
 		default:
 			err = writeColumns(out, src, b)
 		}
 	}
 	if err != nil {
-		return 0, err
+		return root, 0, err
 	}
-	_, size, err = out.Close()
-	return size, err
+	return out.Close()
 }
 
 func writeCommon(to io.Writer, src Source, previous, r *Record) error {
@@ -241,7 +247,7 @@ func writeColumns(out *Writer, src Source, b *ledger.Block) error {
 		var columns []batch.Column
 		columns, err = src.Columns(fresh[i].Height, fresh[i].Batch)
 		if err == nil {
-			err = out.Put(BatchKey(fresh[i].Height, fresh[i].Batch), EncodeColumns(columns))
+			_, err = out.encode(BatchKey(fresh[i].Height, fresh[i].Batch), (*columnList)(&columns))
 		} else if errors.Is(err, ErrWaived) {
 			err = nil
 		}

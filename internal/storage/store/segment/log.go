@@ -291,8 +291,10 @@ func (l *Log) finish() {
 	if l.file == nil {
 		return
 	}
-	l.do("syncing", l.file.SyncData)
-	l.attest(l.end, l.label)
+	if l.synced < l.end {
+		l.do("syncing", l.file.SyncData)
+		l.attest(l.end, l.label)
+	}
 	l.do("syncing", l.file.SyncData)
 	l.checkName()
 	err := l.file.Close()

@@ -1,0 +1,186 @@
+package archiver
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/volume"
+)
+
+const (
+	// sealsPerFetch keeps the check of one answer short.
+	sealsPerFetch = 16
+	// batchesPerFetch is enough for several bundles at once.
+	batchesPerFetch = 4 * remote.MaxBundled
+)
+
+// A droppedSource reads what it takes to make or check one file of a dropped volume. It asks the archives until they
+// fail. From then on it asks the other nodes, if it may, but only for what that file holds.
+type droppedSource struct {
+	firstOrdered
+	archiver *Archiver
+	loop     *loop
+	record   *volume.Record
+	kind     volume.Kind
+	mayFetch bool
+
+	lost    bool          // the archives have failed
+	block   *ledger.Block // the last that was asked for
+	run     remote.BlocksReply
+	columns map[batch.ID][]batch.Column
+	bundled uint64 // the last height whose columns were asked for in bundles
+}
+
+func (a *Archiver) dropped(l *loop, r *volume.Record, k volume.Kind, mayFetch bool) *droppedSource {
+	return &droppedSource{firstOrdered: firstOrdered{a.Store}, archiver: a, loop: l, record: r, kind: k, mayFetch: mayFetch}
+}
+
+func (s *droppedSource) fetchesBlocks() bool { return s.mayFetch && s.kind < 0 }
+
+func (s *droppedSource) Block(height uint64) (_ *ledger.Block, err error) {
+	if err := s.loop.pace(); err != nil {
+		return nil, err
+	}
+	if !s.lost || !s.fetchesBlocks() {
+		read := s.archiver.Reader.Unsealed
+		if s.kind == volume.Seals && s.mayFetch {
+			read = s.archiver.Reader.Block
+		}
+		s.block, err = read(s.loop.ctx, height)
+		if err == nil || !s.fetchesBlocks() {
+			return s.block, err
+		}
+		s.lost = true
+	}
+	if len(s.run.Blocks) == 0 || s.run.Blocks[0].Header.Height != height {
+		if err := s.fetchRun(height); err != nil {
+			return nil, err
+		}
+	}
+	s.block, s.run.Blocks = &s.run.Blocks[0], s.run.Blocks[1:]
+	return s.block, nil
+}
+
+func (s *droppedSource) fetchRun(first uint64) error {
+	defer s.loop.wake()
+	count := int(min(s.record.LastHeight+1-first, remote.MaxBlocks))
+	if s.kind == volume.Seals {
+		count = min(count, sealsPerFetch)
+	}
+	run, err := s.archiver.Host.FetchBlocks(s.loop.ctx, first, count, s.kind == volume.Common, func(blocks []ledger.Block) error {
+		return s.checkRun(first, blocks)
+	})
+	if err != nil {
+		return fmt.Errorf("block %d: %w", first, err)
+	}
+	s.run = *run
+	return nil
+}
+
+// checkRun takes blocks on their seals. A common file keeps none, so there the last seal and the hashes will do.
+// A thief of a whole committee's old keys could forge those, but not the file's root.
+func (s *droppedSource) checkRun(first uint64, blocks []ledger.Block) error {
+	for i := range blocks {
+		b, h := &blocks[i], &blocks[i].Header
+		placed := h.Height == first+uint64(i) && s.record.FirstEpoch <= h.Epoch && h.Epoch <= s.record.LastEpoch
+		if !placed || i > 0 && h.Previous != blocks[i-1].Header.Hash() || digest.Of(digest.BlockBody, &b.Body) != h.Body {
+			return code.BadBlock.Errorf("this is not block %d", first+uint64(i))
+		}
+		if s.kind == volume.Common && i < len(blocks)-1 {
+			continue
+		}
+		c, err := s.archiver.committee(s.loop.ctx, h.Epoch)
+		if err != nil {
+			return err
+		}
+		if err := b.Verify(s.archiver.Genesis.ID(), c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *droppedSource) Manifest(height uint64, id batch.ID) (*batch.Manifest, error) {
+	if attached := s.run.Attached(id); attached != nil {
+		return &attached.Manifest, nil
+	}
+	if !s.lost || !s.fetchesBlocks() {
+		first, _ := s.FirstOrdered(id) // without it the read fails
+		m, err := s.archiver.Reader.Manifest(s.loop.ctx, first, id)
+		if err == nil || !s.fetchesBlocks() {
+			return m, err
+		}
+		s.lost = true
+	}
+	defer s.loop.wake()
+	for i := range s.block.Body.Entries {
+		if c := &s.block.Body.Entries[i].Certificate; c.Batch == id {
+			return s.archiver.Host.FetchManifest(s.loop.ctx, s.block.Header.Epoch, c)
+		}
+	}
+	return nil, fmt.Errorf("block %d does not list batch %v", height, id)
+}
+
+func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, error) {
+	a := s.archiver
+	if !s.lost {
+		columns, err := a.Reader.Columns(s.loop.ctx, height, id, int(s.kind))
+		if err == nil || !s.mayFetch {
+			return columns, err
+		}
+		s.lost = true
+	}
+	if height > s.bundled {
+		if err := s.fetchBundles(height); err != nil {
+			return nil, err
+		}
+	}
+	if columns := s.columns[id]; columns != nil {
+		return columns, nil
+	}
+	m, err := s.Manifest(height, id)
+	if err != nil {
+		return nil, err
+	}
+	defer s.loop.wake()
+	columns, err := a.Host.FetchColumns(s.loop.ctx, id, m)
+	if err == nil || s.loop.ctx.Err() != nil {
+		return columns, err
+	}
+	entries := s.block.Allotments()
+	if first := slices.IndexFunc(entries, func(e ledger.Allotment) bool { return e.Batch == id }); a.writtenOff(&entries[first]) {
+		return nil, volume.ErrWaived
+	}
+	return nil, fmt.Errorf("batch %v of block %d: %w", id, height, err)
+}
+
+// fetchBundles replaces the columns that were fetched ahead by those of some blocks from a height on.
+func (s *droppedSource) fetchBundles(height uint64) error {
+	var ids []batch.ID
+	var manifests []*batch.Manifest
+	for ; height <= s.record.LastHeight && len(ids) < batchesPerFetch; height++ {
+		b, err := s.archiver.Reader.Unsealed(s.loop.ctx, height)
+		if err != nil {
+			return err
+		}
+		fresh, err := volume.NewBatches(s, b)
+		if err != nil {
+			return err
+		}
+		for _, entry := range fresh {
+			m, err := s.Manifest(height, entry.Batch)
+			if err != nil {
+				return err
+			}
+			ids, manifests = append(ids, entry.Batch), append(manifests, m)
+		}
+	}
+	defer s.loop.wake()
+	s.columns, s.bundled = s.archiver.Host.FetchBundles(s.loop.ctx, ids, manifests), height-1
+	return nil
+}

@@ -1,0 +1,54 @@
+package signing
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/watermark"
+)
+
+// Every new committee's first block waits for these.
+func TestOpeningSyncsOnlyTheNewFileAndItsName(t *testing.T) {
+	mem := saved(t, nil)
+	put(t, mem, dir+"/record-1", []byte("of a past epoch"))
+	mark, err := watermark.Open(mem, "/key", chain.Ledger, own, watermark.Mark{})
+	must(t, err)
+	var synced []string
+	fsys := disktest.Intercept(mem, func(op, path string, do func() error) error {
+		if op == "sync" {
+			synced = append(synced, path)
+		}
+		return do()
+	})
+	s, _, err := Open(Config{FS: fsys, Dir: dir, Mirror: mark, Chain: chain, Key: own}, next)
+	must(t, err)
+	s.Close()
+	if !slices.Equal(synced, []string{recordPath + ".new", dir}) {
+		t.Errorf("it synced %v", synced)
+	}
+}
+
+// The mirror then looks sound, and the file is old.
+func TestALossIsRememberedThoughOnlyTheMirrorWasWrittenAgain(t *testing.T) {
+	for _, lost := range []string{markPath, recordPath} {
+		mem, old := saved(t, history), content(t, saved(t, history[:2]), recordPath)
+		put(t, mem, recordPath, old)
+		must(t, mem.Remove(lost))
+		_, _, err := open(disktest.Intercept(mem, func(op, path string, do func() error) error {
+			if op == "write" && strings.HasPrefix(path, recordPath) {
+				return syscall.EIO
+			}
+			return do()
+		}))
+		if err == nil {
+			t.Fatal("the file was written")
+		}
+		put(t, mem, recordPath, old)
+		if r := read(t, mem); r.Forgotten != next+1 {
+			t.Errorf("after the loss of %s: %s", lost, describe(r))
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# 251. After a handover, each read cost 44 to 66 calls to dealers
+
+**Status: fixed.**
+
+**Found by.** Laying the gateways' counts of calls beside the median, second by second, in [the grid's `two_handovers`](../after-a-handover.md#reads).
+
+**How it showed.** The median stayed near 0.6 s for 25 s after a closing, against 0.33 s before it.
+
+**Cause.** After a closing nearly every read is of an earlier epoch. Each had its block confirmed by 22 dealers, and for 15 s also asked 22 ex-dealers, or more once those had left. Neither kind of query went in a list.
+
+**Fix.** Confirmations go in lists. A single trade is read from the sitting dealers first, in lists too.
+
+**Tests.** `TestAcrossHandovers`, `TestOldReadsHaveShortListsOfTheirOwn`, `TestDealersConfirmOnlyTheirOwnBlocks`.

@@ -1,0 +1,13 @@
+# 253. With short timeouts, a late hedge never has time to end
+
+**Status: open.**
+
+**Found by.** A model that had not written the code, in simulated time, while it tested [the detour](../one-detour.md). The fault is older than that.
+
+**How it shows.** Two gateways of three hang, and the third takes 1.5 s. A member with no tokens, whose calls time out after 5 s, got no receipt in five minutes. P32 promises that a slow or lying gateway cannot hold its controllers.
+
+**Cause.** With no tokens a hedge leaves after 4 s, so the call ends before the honest gateway answers. An abandoned attempt shuns no gateway, and each new token goes to another such hedge.
+
+**Cures not tried.** The wait could be at most half of the call's time. Or a call that times out could shun its silent gateway. Both change what all members send when the ledger stalls, so they need the scenes of overload first.
+
+**Test.** `TestGatewaysThatHangCannotHoldAMemberWithShortTimeouts` is expected to fail.
