@@ -1,5 +1,7 @@
 # What a handover costs after its closing, and in Keying
 
+**The remembered headers are [not in the code](refused-work.md).**
+
 ## The problem
 
 On the grid the median stayed above 0.5 s for most of the time after the first closing, against 0.33 s before, and the worst p99 was 1,764 ms. On shared cores, Keying stopped saving for 8 to 9 s. [The notice](notice.md) had cured neither.

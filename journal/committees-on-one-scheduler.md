@@ -1,5 +1,7 @@
 # Committees and the registry on the one scheduler
 
+**`pages` and `pull.First` are not in the code.** They only saved bytes, so they were [left out](refused-work.md), and are kept in [a patch](prototypes/speed-of-daceb98.patch).
+
 ## The problem
 
 Rosters, manifests and snapshots came by [one scheduler](rosters-in-pieces.md). Three other pieces of code decided whom to ask for pages of committees.

@@ -1,5 +1,7 @@
 # What archives cost
 
+**The radix sort, the reserved room and xxHash are [not in the code](refused-work.md).**
+
 ## The problem
 
 With [archives](archive.md) the grid's `peak` had a p99 of 1.4 s in place of 0.76, and standbys took 3.6 ms of CPU for a trade in place of 1.6.

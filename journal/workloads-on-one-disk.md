@@ -1,5 +1,7 @@
 # The workloads on one disk
 
+**The choice below was [not kept](refused-work.md), since it made the check easier.** All five workloads have their files on the disk.
+
 **The problem.** At e04b9395, `TestWorkloads/siege` failed in CI after 281 s, where it had passed in 171 to 188 s seven times. Its report was cut from the log, so **the cause of that one failure is inferred, and was not seen.** Two clusters of 128 nodes ran at once, on one virtual disk.
 
 **The runs.** Each is `siege` as the test plays it, on that commit and on a machine that had other work.

@@ -35,9 +35,7 @@ export interface Downloader {
   keep(roster: Roster, wanted: RosterRef[]): void;
 }
 
-export const pullIntervalMs = (budget: RetryBudget) => Math.min(budget.promptMs, INTERVAL_MS);
-
-export function pullBudget(budget: RetryBudget): PullBudget {
+function pullBudget(budget: RetryBudget): PullBudget {
   return {
     pay: (stalled, now) =>
       budget.take(0, now) ? "token" : stalled && budget.trickle("listing", 4 * budget.promptMs, now) ? "free" : "denied",
@@ -65,7 +63,7 @@ export class Download {
   #progress?: { bytes: number; from: Gateway };
 
   constructor(private readonly member: Downloader) {
-    this.#intervalMs = pullIntervalMs(member.budget);
+    this.#intervalMs = Math.min(member.budget.promptMs, INTERVAL_MS);
     const missing = (gateway: Gateway) => this.#offers.get(gateway)?.target.missing() ?? [gateway];
     this.#transfer = new Transfer<Gateway, Piece | Gateway>(this.#intervalMs, pullBudget(member.budget), missing, performance.now());
   }

@@ -77,16 +77,6 @@ export class Transfer<S, P> {
     return !this.#all.some((s) => s.enlisted || s.askedAt === -Infinity);
   }
 
-  /** Makes a further source due at once, as a failure does. The budget must still pay for it. */
-  hurry(now: number) {
-    this.#hedgeAt = now;
-  }
-
-  /** Whether a source has a request open. */
-  asking(source: S): boolean {
-    return this.#open.some((r) => r.source === source);
-  }
-
   /** Lists the sources, the best first. Those that stay keep their state. */
   setSources(ids: S[]) {
     this.#vacancy ||= this.#all.some((s) => s.enlisted && !ids.includes(s.id));

@@ -27,10 +27,9 @@ for (const [k, { pieces, steps }] of runs.entries()) {
     };
     const transfer = new Transfer<number, number>(1000, budget, () => missing, 0);
     for (let now = 0; missing.size > 0 && now < LIMIT_MS; now += TICK_MS) {
-      for (const step of given.filter(([ms, verb]) => Number(ms) === now && ["sources", "end", "hurry"].includes(verb))) {
+      for (const step of given.filter(([ms, verb]) => Number(ms) === now && ["sources", "end"].includes(verb))) {
         const numbers = step.slice(2).map(Number);
         if (step[1] === "sources") transfer.setSources(numbers);
-        else if (step[1] === "hurry") transfer.hurry(now);
         else transfer.done(requests[numbers[0]], OUTCOMES[numbers[1]], WAIT_MS, now);
         if (step[1] === "end" && numbers[1] === 0) missing.delete(requests[numbers[0]].piece);
         made.push(step.join(" "));

@@ -10,11 +10,18 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 )
 
-// A Search gathers the answers of several nodes to one question, and asks as few as it can. For one answer, use pull.First.
+// crowdedHedges is how many times longer a Search waits for each source beyond its Crowd.
+const crowdedHedges = 15
+
+// A Search puts one question to as few nodes as it can.
 type Search struct {
 	Sources []remote.Node // in order of preference
 	Width   int           // how many good answers it should take
 	Hedge   time.Duration // how long to wait before bringing in more sources
+
+	// Crowd, if set, is how many open questions are sure to include an honest node's. Further copies
+	// of a large answer would only divide a slow link, so beyond it sources are brought in slowly.
+	Crowd int
 
 	// Hasty gives up on stragglers once no source is left to bring in, some have
 	// been of use, and a whole wait has passed in silence.
@@ -56,7 +63,7 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 	hedge := time.NewTicker(s.Hedge)
 	defer hedge.Stop()
 	start(s.Width)
-	for silent := false; waiting > 0; {
+	for silent, crowded := false, 0; waiting > 0; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -70,7 +77,14 @@ func Ask[T any](ctx context.Context, s Search, ask func(context.Context, remote.
 				Shuffled(s.Sources[next:])
 			}
 			silent = spent
-			start(max(1, wanted))
+			if s.Crowd == 0 || waiting < s.Crowd {
+				start(max(1, wanted))
+				continue
+			}
+			crowded++
+			if crowded%crowdedHedges == 0 {
+				start(1)
+			}
 		case r := <-results:
 			waiting, silent = waiting-1, false
 			useful, enough := take(r.from, r.answer, r.err)

@@ -245,14 +245,6 @@ func (t *Transfer[S, P]) Done(r *Request[S, P], outcome Outcome, wait time.Durat
 	}
 }
 
-// Hurry makes a further source due at once, as a failure does. The Budget must still pay for it.
-func (t *Transfer[S, P]) Hurry(now time.Time) { t.hedgeAt = now }
-
-// Asking reports whether a source has a request open.
-func (t *Transfer[S, P]) Asking(id S) bool {
-	return slices.ContainsFunc(t.open, func(r *Request[S, P]) bool { return r.Source == id })
-}
-
 // Exhausted reports whether every source has been asked, and has since failed or lied.
 func (t *Transfer[S, P]) Exhausted() bool {
 	return !slices.ContainsFunc(t.sources, func(s *source[S]) bool { return s.enlisted || s.askedAt.IsZero() })

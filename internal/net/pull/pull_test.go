@@ -46,7 +46,7 @@ func (p *purse) Pay(stalled bool, now time.Time) pull.Payment {
 func (p *purse) Refund(time.Time) { p.spent-- }
 
 // A run is what came of one transfer. Its steps are "MS ask SOURCE PIECE", "MS end REQUEST OUTCOME",
-// "MS sources ...", "MS hurry" and, when the tokens have changed, "MS spent N".
+// "MS sources ..." and, when the tokens have changed, "MS spent N".
 type run struct {
 	Pieces int    `json:"pieces"`
 	Steps  string `json:"steps"`
@@ -62,11 +62,6 @@ const (
 
 // simulate runs a transfer for up to limitMs. After 3 s the first source is taken off the list, if relist is set.
 func simulate(pieces, limitMs int, relist bool, manners ...manner) run {
-	return simulateHurried(pieces, limitMs, relist, nil, manners...)
-}
-
-// simulateHurried also hurries the transfer at some times.
-func simulateHurried(pieces, limitMs int, relist bool, hurryMs []int, manners ...manner) run {
 	type request struct {
 		*pull.Request[int, int]
 		number, endMs int
@@ -107,10 +102,6 @@ func simulateHurried(pieces, limitMs int, relist bool, hurryMs []int, manners ..
 			step("end", o.number, o.outcome)
 		}
 		open = slices.DeleteFunc(open, func(o request) bool { return o.endMs <= r.ms })
-		if slices.Contains(hurryMs, r.ms) {
-			t.Hurry(now)
-			step("hurry")
-		}
 		for next := t.Next(now); next != nil; next = t.Next(now) {
 			outcome, ms := manners[next.Source](r.asked[next.Source])
 			open = append(open, request{next, count, r.ms + ms, outcome})
@@ -191,7 +182,7 @@ func TestALostRequestIsSentAgainEverLessOften(t *testing.T) {
 // The TypeScript client replays these runs, and must make the same requests at the same times.
 func TestTraces(t *testing.T) {
 	var runs []run
-	for seed := range uint64(30) {
+	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		erratic := func(int) (pull.Outcome, int) { return pull.Outcome(max(random.IntN(9)-4, 0)), 50 << random.IntN(10) }
 		kinds := []manner{erratic, erratic, erratic, silent, always(pull.Verified, 300), always(pull.Verified, 2500), always(pull.Busy, 4000)}
@@ -199,11 +190,7 @@ func TestTraces(t *testing.T) {
 		for i := range manners {
 			manners[i] = kinds[random.IntN(len(kinds))]
 		}
-		var hurryMs []int
-		if seed >= 24 {
-			hurryMs = []int{200, 250, 1500, 1600}
-		}
-		runs = append(runs, simulateHurried(30, 60_000, seed%5 == 4, hurryMs, manners...))
+		runs = append(runs, simulate(30, 60_000, seed%5 == 4, manners...))
 	}
 	for i, stored := range sharetest.Golden(t, "traces.json", runs) {
 		if stored.Steps != runs[i].Steps {

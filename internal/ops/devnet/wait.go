@@ -14,7 +14,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/pin"
-	"tidewater.example/sealed/internal/net/pull"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -229,15 +228,19 @@ func (c *Cluster) registryAfter(ctx context.Context, decrees uint64) (found *led
 		sources = append(sources, c.Remote(p))
 	}
 	v := ledger.NewVerifier(c.Genesis)
-	found, err = pull.First(ctx, pollInterval/4, pull.Unlimited{}, follow.Shuffled(sources), func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
-		ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // callers poll, and a paused node must not hold them
-		defer cancel()
-		proof, err := follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{Pools: true})
-		if err == nil && proof.Record.Decrees < decrees {
-			return nil, code.Unavailable
-		}
-		return proof, err
-	})
+	err = follow.Ask(ctx, follow.Search{Sources: follow.Shuffled(sources), Width: 2, Hedge: pollInterval / 4},
+		func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
+			ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // callers poll, and a paused node must not hold them
+			defer cancel()
+			return follow.Registry(ctx, from, v, new(ledger.Header), remote.RegistryRequest{Pools: true})
+		},
+		func(_ remote.Node, proof *ledger.RegistryProof, err error) (useful, enough bool) {
+			if err != nil || proof.Record.Decrees < decrees {
+				return false, false
+			}
+			found = proof
+			return true, true
+		})
 	if err != nil {
 		return nil, fmt.Errorf("no node proves that the ledger has %d decrees: %w", decrees, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
-	"tidewater.example/sealed/internal/net/pull"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -99,10 +98,14 @@ func (o *Observer) AnchorFile(ctx context.Context) (*ledger.AnchorFile, error) {
 }
 
 // lineage brings in further nodes slowly, since each has to read every closing block.
-func (o *Observer) lineage(ctx context.Context, a *ledger.Anchor) (ledger.Lineage, error) {
-	return pull.First(ctx, askTimeout, pull.Unlimited{}, o.sources(), func(ctx context.Context, from remote.Node) (ledger.Lineage, error) {
+func (o *Observer) lineage(ctx context.Context, a *ledger.Anchor) (found ledger.Lineage, err error) {
+	err = follow.Ask(ctx, follow.Search{Sources: o.sources(), Width: 1, Hedge: askTimeout}, func(ctx context.Context, from remote.Node) (ledger.Lineage, error) {
 		return follow.Lineage(ctx, from, a)
+	}, func(_ remote.Node, answer ledger.Lineage, err error) (useful, enough bool) {
+		found = answer
+		return err == nil, err == nil
 	})
+	return found, err
 }
 
 // checkPast checks that a committee which the verifier has learned does not rest on the chain key alone.

@@ -21,7 +21,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
-	"tidewater.example/sealed/internal/net/pull"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -199,25 +198,15 @@ func (o *Observer) sources() []remote.Node {
 
 // fromAnyNode returns the first answer that prove accepts.
 func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Context, remote.Node) (T, error)) (T, error) {
-	return pull.First(ctx, retryPause, &copies{prompt: o.Genesis.Size().Faulty()}, o.sources(), prove)
-}
-
-// copies is the pull.Budget of one question. Once so many nodes are being asked that one is honest, further
-// copies of a large answer would only divide a slow link, so each waits for slowCopy intervals.
-type copies struct {
-	pull.Unlimited
-	prompt int
-	paidAt time.Time
-}
-
-const slowCopy = 15
-
-func (c *copies) Pay(_ bool, now time.Time) pull.Payment {
-	if c.prompt <= 0 && now.Sub(c.paidAt) < slowCopy*retryPause {
-		return pull.Denied
-	}
-	c.prompt, c.paidAt = c.prompt-1, now
-	return pull.Free
+	var found T
+	search := follow.Search{Sources: o.sources(), Width: 2, Hedge: retryPause, Crowd: o.Genesis.Size().Threshold()}
+	err := follow.Ask(ctx, search, prove, func(_ remote.Node, answer T, err error) (useful, enough bool) {
+		if err == nil {
+			found = answer
+		}
+		return err == nil, err == nil
+	})
+	return found, err
 }
 
 // DealersAt asks the dealers of c, and returns how many answer and how many of

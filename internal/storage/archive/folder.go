@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -12,16 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
 const (
 	// maxBlocked bounds the calls that wait for a folder's file system, which may be a network's and hang.
 	maxBlocked = 128
-	// writeBytes holds nearly any page of a volume, which then takes one write.
-	writeBytes = 128 << 10
 	// staleDraft is the age at which a draft counts as left by a crash.
 	staleDraft = 24 * time.Hour
 	// labelFile tells an archive's folder from a bare mount point. No node makes it, since none can tell them apart.
@@ -29,7 +26,7 @@ const (
 )
 
 // A Folder is an archive in a file system. A name is a subfolder, and each copy is a file there that is
-// named for its checksum, so equal copies are kept once. That need not resist forgery, since whoever can write there can also delete.
+// named for its checksum, so equal copies are kept once. Whoever can write to it can also delete.
 type Folder struct {
 	fs      disk.FS
 	dir     string
@@ -137,9 +134,9 @@ func (f *Folder) decayed(path, checksum string) bool {
 		return false
 	}
 	defer file.Close()
-	hash := xxhash.New()
+	hash := sha256.New()
 	_, err = io.Copy(hash, file)
-	return err == nil && hex.EncodeToString(hash.Sum(nil)) != checksum
+	return err == nil && hex.EncodeToString(hash.Sum(nil)[:16]) != checksum
 }
 
 func (f *Folder) writeDraft(path string, data io.Reader, size int64) (version string, err error) {
@@ -147,15 +144,15 @@ func (f *Folder) writeDraft(path string, data io.Reader, size int64) (version st
 	if err != nil {
 		return "", err
 	}
-	hash := xxhash.New()
-	written, err := io.CopyBuffer(io.MultiWriter(hash, file), data, make([]byte, min(size+1, writeBytes)))
+	hash := sha256.New()
+	written, err := io.Copy(io.MultiWriter(hash, file), data)
 	if err == nil && written != size {
 		err = fmt.Errorf("%d bytes came, and not %d", written, size)
 	}
 	if err == nil {
 		err = file.Sync()
 	}
-	return hex.EncodeToString(hash.Sum(nil)), errors.Join(err, file.Close())
+	return hex.EncodeToString(hash.Sum(nil)[:16]), errors.Join(err, file.Close())
 }
 
 // List implements Archive.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -65,17 +66,20 @@ type Packer struct {
 	trades              []packedTrade
 }
 
+type packedTrade struct {
+	id     share.ID
+	offset uint32
+}
+
 // NewPacker begins the volume after another, or the first one if previous is nil.
 func NewPacker(previous *Record, to io.Writer) *Packer {
 	r := Record{FirstHeight: 1, FirstPosition: 1, LowestBirth: math.MaxUint32}
-	var trades []packedTrade
 	if previous != nil {
-		trades = make([]packedTrade, 0, previous.Trades()*17/16) // growing it would allocate five times as much
 		r.Number, r.Previous = previous.Number+1, previous.Hash()
 		r.FirstHeight, r.FirstPosition = previous.LastHeight+1, previous.EndPosition
 	}
 	r.LastHeight, r.EndPosition = r.FirstHeight-1, r.FirstPosition
-	return &Packer{out: NewWriter(to), record: r, trades: trades}
+	return &Packer{out: NewWriter(to), record: r}
 }
 
 // Next returns the height of the block that Add takes.
@@ -177,12 +181,16 @@ func (p *Packer) Finish() (*Record, error) {
 	for _, at := range p.positions {
 		_ = p.out.Put(PositionKey(at[0]), number(at[1]))
 	}
-	key := append(make([]byte, 0, maxKey), tradeSection)
-	sortTrades(p.trades, 0, func(run []packedTrade) {
-		for i := range run {
-			_ = p.out.Put(append(key, run[i].id[:]...), binary.BigEndian.AppendUint32(value, run[i].offset))
+	slices.SortFunc(p.trades, func(a, b packedTrade) int {
+		if order := cmp.Compare(binary.BigEndian.Uint64(a.id[:]), binary.BigEndian.Uint64(b.id[:])); order != 0 {
+			return order
 		}
+		return slices.Compare(a.id[:], b.id[:])
 	})
+	key := append(make([]byte, 0, maxKey), tradeSection)
+	for i := range p.trades {
+		_ = p.out.Put(append(key, p.trades[i].id[:]...), binary.BigEndian.AppendUint32(value, p.trades[i].offset))
+	}
 	r := p.record
 	root, size, err := p.out.Close()
 	r.Root, r.Size = root, uint64(size)
