@@ -28,7 +28,7 @@ func isolated(t *testing.T, test func(*testing.T)) {
 		return
 	}
 	bin := t.TempDir()
-	run(t, "go", "build", "-o", bin, "tidewater.example/sealed/cmd/sealed", "tidewater.example/sealed/examples/controller")
+	run(t, "go", "build", "-o", bin, "tidewater.example/sealed/cmd/sealed", "tidewater.example/sealed/cmd/sealed-agent", "tidewater.example/sealed/examples/controller")
 	cmd, err := rerun.Command(t, programs+"="+bin)
 	check(t, err)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}

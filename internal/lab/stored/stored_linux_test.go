@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -22,9 +21,7 @@ const (
 )
 
 func TestALedgerOfFormatVersion1OpensWhole(t *testing.T) {
-	if got := fmt.Sprintf("%x", sha256.Sum256([]byte(file(t, archive)))); got != archiveHash {
-		t.Fatalf("%s has changed, but what users stored has not", archive)
-	}
+	requireUnchanged(t, archive, archiveHash)
 	isolated(t, func(t *testing.T) {
 		unpack(t, archive)
 		trades := storedTrades(t)
@@ -48,19 +45,27 @@ func TestALedgerOfFormatVersion1OpensWhole(t *testing.T) {
 	})
 }
 
+func requireUnchanged(t *testing.T, archive, hash string) {
+	if got := fmt.Sprintf("%x", sha256.Sum256([]byte(file(t, archive)))); got != hash {
+		t.Fatalf("%s has changed, but what users stored has not", archive)
+	}
+}
+
 type trade struct {
 	place
 	author, counterparty, reference string
 	body, receipt                   string // files
 }
 
-func storedTrades(t *testing.T) (trades []trade) {
+func storedTrades(t *testing.T) []trade { return listedTrades(t, 10) }
+
+func listedTrades(t *testing.T, count int) (trades []trade) {
 	for line := range strings.Lines(file(t, "trades/list")) {
 		f := strings.Fields(line)
 		body, receipt := "trades/"+f[0]+".body", "trades/"+f[0]+".receipt"
 		trades = append(trades, trade{placeOf(t, file(t, receipt)), f[1], f[2], f[0], body, receipt})
 	}
-	if len(trades) != 10 {
+	if len(trades) != count {
 		t.Fatalf("the archive lists %d trades", len(trades))
 	}
 	return trades
@@ -112,14 +117,16 @@ func rebuildEach(t *testing.T, trades []trade) {
 }
 
 // retryEach shows that the outboxes still know their references.
-func retryEach(t *testing.T, trades []trade) {
+func retryEach(t *testing.T, trades []trade) { retryWithSale(t, trades, 11) }
+
+func retryWithSale(t *testing.T, trades []trade, salePosition int) {
 	for _, trade := range trades {
 		if trade.author != removed {
 			save(t, trade.author, trade.counterparty, trade.reference, trade.body, trade.Position)
 		}
 	}
 	sale := run(t, "controller", strings.Fields("-profile run/members/m4 -to m5 -wh 42000 -price 72500 -start 2027-06-01T12:00:00Z")...)
-	if !strings.Contains(sale, "at position 11.") {
+	if !strings.Contains(sale, fmt.Sprintf("at position %d.", salePosition)) {
 		t.Errorf("the controller's retry printed %q", sale)
 	}
 }
@@ -149,20 +156,7 @@ func resumeSettlements(t *testing.T, trades []trade) {
 			}
 		}
 	}
-
-	// A fresh settlement may have more fields than the old build's, but none that differs.
-	fresh := slices.Collect(strings.Lines(as(t, "settlement", "settle")))
-	for i, line := range slices.Collect(strings.Lines(file(t, "settled.json"))) {
-		var then, now map[string]any
-		check(t, json.Unmarshal([]byte(line), &then))
-		check(t, json.Unmarshal([]byte(fresh[i]), &now))
-		delete(then, "checksum")
-		for field, want := range then {
-			if !reflect.DeepEqual(now[field], want) {
-				t.Errorf("trade %d settled with %s = %v, and now with %v", i+1, field, want, now[field])
-			}
-		}
-	}
+	beginsAs(t, as(t, "settlement", "settle"), "settled.json")
 }
 
 // auditEachNode replays every node's history from genesis.
