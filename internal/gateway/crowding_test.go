@@ -73,8 +73,9 @@ func TestACommitteeIsChargedItsSize(t *testing.T) {
 		}
 		f.close(next)
 	})
-	g := &gateway{verifier: ledger.NewVerifier(f.genesis), limiters: newLimiters(nil)}
+	g := &gateway{verifier: ledger.NewVerifier(f.genesis), limiters: newLimiters(nil), started: make(chan struct{})}
 	g.sitting.Store(new(epoch))
+	close(g.started)
 	v, err := g.limiters.enter(api.Call{Procedure: api.GatewayServiceCommitteeProcedure}, time.Now())
 	if err = errors.Join(err, g.verifier.Block(&f.blocks[0]), g.verifier.Block(&f.blocks[1])); err != nil {
 		t.Fatal(err)

@@ -115,7 +115,6 @@ func TestHedgesDoNotDivideALinkThatColumnsFill(t *testing.T) {
 	const column, reads = 500 * time.Millisecond, 20
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		client := r.startGatewayOn(sharedLink{r.fakeDealers, column, make(chan struct{}, 1)})
-		time.Sleep(time.Second) // for the gateway to get past the founders' epoch
 		began := time.Now()
 		defer time.Sleep(time.Second) // for cancelled answers to leave the link
 		for range reads {

@@ -181,7 +181,7 @@ func TestLookUpsOfRecentTradesYieldToo(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		id, _ := r.trade(0)
 		live := r.gateway.Load()
-		g := &gateway{limiters: newLimiters(nil), recent: live.recent}
+		g := &gateway{limiters: newLimiters(nil), recent: live.recent, started: live.started}
 		g.sitting.Store(live.sitting.Load())
 		ctx := context.WithValue(r.ctx, visitKey{}, &visit{member: new(account)})
 		for overloaded, want := range map[bool]int{false: 100, true: queueBounds[lookingUp].Least} {
@@ -254,7 +254,7 @@ func TestTheReceiptOfATradeThatWasSentTwiceDoesNotYield(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		id, _ := r.trade(0)
 		live := r.gateway.Load()
-		g := &gateway{limiters: newLimiters(nil), recent: live.recent}
+		g := &gateway{limiters: newLimiters(nil), recent: live.recent, started: live.started}
 		g.sitting.Store(live.sitting.Load())
 		g.limiters.trades.Ration(true)
 		g.limiters.adjustQueues(0, time.Now())

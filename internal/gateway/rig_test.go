@@ -169,10 +169,7 @@ func (r *rig) startGatewayOn(network peer.Network) *api.Client {
 	})
 	c := connectOver(dial, api.Audience{Ledger: r.genesis.ID(), Gateway: key.Public()}, listener.Addr().String())
 	r.t.Cleanup(func() { running.Wait(); c.Close() })
-	// It can have a block while the founders' epoch still sits, whose dealers and budgets it is about to replace.
-	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool {
-		return s.Height > 0 && r.gateway.Load().sitting.Load().scope.Epoch > 0
-	})
+	r.until(c, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
 	return c
 }
 
