@@ -3,8 +3,10 @@ package join
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
@@ -15,22 +17,48 @@ import (
 // A startingNetwork has no node that serves requests yet.
 type startingNetwork struct {
 	peer.Network
-	calls atomic.Int64
+	silent bool
+	mu     sync.Mutex
+	calls  map[peer.Addr]int
 }
 
-func (n *startingNetwork) Call(context.Context, peer.Addr, peer.Method, []byte) ([]byte, error) {
-	n.calls.Add(1)
+func (n *startingNetwork) Call(ctx context.Context, to peer.Addr, _ peer.Method, _ []byte) ([]byte, error) {
+	if n.silent {
+		<-ctx.Done()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.calls[to]++
 	return nil, code.Unavailable.Errorf("not served")
 }
 
 func TestAtTheFoundingANodeDialsOnlyTheDealers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := ledgertest.New(t, 4).Genesis
-		for founding, want := range map[bool]int64{true: 4, false: int64(4 * len(g.Pools[0]))} {
-			network := new(startingNetwork)
+		for founding, want := range map[bool]int{true: 4, false: 4 * len(g.Pools[0])} {
+			network := &startingNetwork{calls: make(map[peer.Addr]int)}
 			joined, err := Run(t.Context(), Config{Genesis: g, Network: network, Log: slog.New(slog.DiscardHandler), Founding: founding})
-			if calls := network.calls.Load(); joined || err != nil || calls != want {
-				t.Errorf("founding %v: %d nodes were asked, and not %d; joined %v: %v", founding, calls, want, joined, err)
+			if asked := len(network.calls); joined || err != nil || asked != want {
+				t.Errorf("founding %v: %d nodes were asked, and not %d; joined %v: %v", founding, asked, want, joined, err)
+			}
+			for _, calls := range network.calls {
+				if founding && calls != 1 {
+					t.Errorf("a founder was asked %d times", calls)
+				}
+			}
+		}
+	})
+}
+
+func TestANewNodeThatReachesNobodyWaitsAndWarns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := ledgertest.New(t, 4).Genesis
+		for _, silent := range []bool{false, true} {
+			var log strings.Builder
+			network, began := &startingNetwork{silent: silent, calls: make(map[peer.Addr]int)}, time.Now()
+			_, err := Run(t.Context(), Config{Genesis: g, Network: network, Log: slog.New(slog.NewTextHandler(&log, nil))})
+			if err != nil || time.Since(began) < patience || !strings.Contains(log.String(), "too few dealers answer") {
+				t.Errorf("silent %v: it gave up after %v, with the error %v and the log %q", silent, time.Since(began), err, &log)
 			}
 		}
 	})

@@ -80,19 +80,29 @@ func (c *Config) find(ctx context.Context, verifier *ledger.Verifier) (*remote.O
 	for began := time.Now(); ; {
 		tip, err := c.findTip(ctx, verifier)
 		switch {
-		case err != nil && c.Held == 0: // the ledger is being founded
+		// At the founding no node serves before this step is over.
+		case c.Founding && (err != nil || verifier.Latest().Epoch < 2):
+			c.Log.Info("the founders show no old history, so this node begins at genesis")
 			return nil, nil
 		case err != nil:
-		case verifier.Latest().Epoch < 2: // nothing precedes the previous epoch
-			return nil, nil
 		// After a blackout the wiped dealers may be too many for a quorum to attest the tip. It must then be no older than this node's own.
 		case tip.Recent || c.Held > 0 && tip.Header.Height+1 >= c.Held:
 			dealers := verifier.Latest()
-			if offer, final := c.poll(ctx, dealers); final {
+			if dealers.Epoch < 2 { // nothing precedes the previous epoch
+				return nil, nil
+			}
+			offer, final := c.poll(ctx, dealers)
+			if final && offer == nil {
+				c.Log.Warn("the dealers agree on no snapshot, so this node replays the whole history; they have no archives, no old volume yet, or different volume_trades")
+			}
+			if final {
 				return offer, dealers
 			}
 		}
-		if time.Since(began) > patience || !follow.Sleep(ctx, time.Second) {
+		if !follow.Sleep(ctx, time.Second) {
+			return nil, nil
+		}
+		if time.Since(began) > patience {
 			c.Log.Warn("too few dealers answer to vouch for a snapshot, so this node replays the whole history; to try again, stop it and remove its history's folder")
 			return nil, nil
 		}
