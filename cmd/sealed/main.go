@@ -4,8 +4,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/ops/cli"
 	"tidewater.example/sealed/internal/ops/daemon"
 )
@@ -59,7 +61,15 @@ For example:
   sealed dev up --dir run --dealers 4
   sealed submit --profile run/members/m0 --to m1 trade.txt`
 
-func main() { os.Exit(cli.Run("sealed", description, new(commands))) }
+func main() {
+	// This comes before any signal is caught, since the new program would not know of it.
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		if err := wipe.Enable(); err != nil {
+			fmt.Fprintln(os.Stderr, "sealed:", err)
+		}
+	}
+	os.Exit(cli.Run("sealed", description, new(commands)))
+}
 
 type nodeCommand struct {
 	Config string `required:"" placeholder:"FILE" help:"The node's TOML file."`

@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 )
@@ -55,7 +56,8 @@ const signAttempts = 3
 // in the key's public half, leaves two that agree. If it lasts, the result is all zeros, which no sound key verifies.
 func (k *PrivateKey) signChecked(message []byte, compute func(voi.PrivateKey, []byte) []byte) Signature {
 	for range signAttempts {
-		s, again := Signature(compute(k[:], message)), Signature(compute(k[:], message))
+		var s, again Signature
+		wipe.Stack[wipe.Shallow](func() { s, again = Signature(compute(k[:], message)), Signature(compute(k[:], message)) })
 		if s == again && voi.VerifyWithOptions(k[32:], message, s[:], zip215) {
 			return s
 		}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/lab/cable"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
@@ -84,8 +85,14 @@ func read[T any](path string) (v T) {
 	return v
 }
 
-// RunNode is daemon.RunNode for a puppet.
+// RunNode is daemon.RunNode for a puppet. It must be the whole work of the process, which it starts again as `sealed node` does.
 func RunNode(ctx context.Context, path string, log io.Writer) error {
+	if ctx.Err() != nil {
+		return nil // the new program would not know of the signal
+	}
+	if err := wipe.Enable(); err != nil {
+		return err
+	}
 	c, err := config.LoadNode(path)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -121,7 +122,21 @@ type Keeper struct {
 // Open loads a node's secrets, and shows its keys on the network. s is the ledger as the
 // node's own disk has it. A node whose key file is lost opens all the same, locked out. One
 // whose secrets of an epoch are lost gets new ones at the next handover.
-func Open(c Config, s *ledger.State) (*Keeper, error) {
+func Open(c Config, s *ledger.State) (k *Keeper, err error) {
+	err = wiping(func() error {
+		k, err = open(c, s)
+		return err
+	})
+	return k, err
+}
+
+// wiping is how any goroutine of this package touches a secret.
+func wiping(work func() error) (err error) {
+	wipe.Stack[wipe.Deep](func() { err = work() })
+	return err
+}
+
+func open(c Config, s *ledger.State) (*Keeper, error) {
 	k := newKeeper(c)
 	key, err := k.loadKeyFile()
 	if err != nil {
@@ -171,12 +186,13 @@ func (k *Keeper) Close() {
 	k.participant.Erase()
 	k.ring.Close()
 	clear(k.keyFile)
+	wipe.HeapSoon()
 }
 
 // Erase durably erases the secrets of the epochs before sitting, which is at least 1, from files that no Keeper writes to.
 func Erase(c Config, sitting uint64) error {
 	k := newKeeper(c)
-	return errors.Join(k.ring.Retire(sitting), k.destroyFoundingKey())
+	return errors.Join(k.ring.Retire(sitting), wiping(k.destroyFoundingKey))
 }
 
 // LockedOut reports whether the node's key is not the one that the ledger lists.
@@ -203,9 +219,10 @@ func (k *Keeper) retire(ctx context.Context, host Host) error {
 	destroyFoundingKey := func() error {
 		turn <- struct{}{}
 		defer func() { <-turn }()
-		return k.destroyFoundingKey()
+		return wiping(k.destroyFoundingKey)
 	}
 	erase := func(first uint64) error {
+		defer wipe.HeapSoon()
 		if err := errors.Join(k.ring.Retire(first), destroyFoundingKey()); err != nil {
 			return fmt.Errorf("erasing old secrets: %w", err)
 		}
@@ -245,9 +262,9 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		in.Crammed = host.Crammed(s.Committee.Epoch)
 		in.Busy = k.stagger.waits(s, time.Now())
 		in.Rekeys = host.WaitingRekeys(s)
-		err := k.step(host, s, in)
+		err := wiping(func() error { return k.step(host, s, in) })
 		if err == nil && time.Since(mended) >= mendEvery {
-			mended, err = time.Now(), k.mend()
+			mended, err = time.Now(), wiping(k.mend)
 		}
 		if err != nil {
 			return err
@@ -265,7 +282,7 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 		case <-changed:
 		case <-tick:
 		case w := <-k.whispers:
-			if err := k.receive(host, s, w); err != nil {
+			if err := wiping(func() error { return k.receive(host, s, w) }); err != nil {
 				return err
 			}
 		}
@@ -346,6 +363,7 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	}
 	if out.KeysChanged || out.Save != nil || out.KeyFile != nil {
 		k.show()
+		wipe.HeapSoon()
 	}
 	if !k.Volatile {
 		k.send(host, s, out)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -164,7 +165,12 @@ func (k *Keeper) foundingFileIsAnother() bool {
 }
 
 // Foreign reports whether a data folder holds the secrets of another ledger or node.
-func Foreign(files Files, ledger digest.Hash, id sign.PublicKey) bool {
+func Foreign(files Files, ledger digest.Hash, id sign.PublicKey) (is bool) {
+	wipe.Stack[wipe.Medium](func() { is = foreign(files, ledger, id) })
+	return is
+}
+
+func foreign(files Files, ledger digest.Hash, id sign.PublicKey) bool {
 	// The twins are left out, since they say nothing about this folder.
 	data := keyring.New(keyring.On(files.FS, files.Dir, files.FS.PathJoin(files.Dir, "none"))).Peek()
 	defer clear(data)

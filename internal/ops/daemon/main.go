@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,6 +14,9 @@ import (
 // Main calls RunNode or RunGateway as the whole work of this process, which must exit when
 // it returns. The log goes to standard error, whose reader can neither end the process nor keep it alive.
 func Main(ctx context.Context, run func(context.Context, string, Options) error, path string) error {
+	if err := forbidDumps(); err != nil {
+		return fmt.Errorf("turning off core dumps: %w", err)
+	}
 	signal.Ignore(syscall.SIGPIPE)
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)

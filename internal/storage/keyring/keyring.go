@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -278,7 +279,10 @@ func (r *Ring) Save(saved []byte) error {
 func (r *Ring) write(epoch uint64) error {
 	var writes errgroup.Group
 	for _, f := range r.place.pairOf(epoch) {
-		writes.Go(func() error { return disk.Replace(f.fs, f.path, r.held[epoch]) })
+		writes.Go(func() (err error) {
+			wipe.Stack[wipe.Shallow](func() { err = disk.Replace(f.fs, f.path, r.held[epoch]) })
+			return err
+		})
 	}
 	if err := writes.Wait(); err != nil {
 		return err
