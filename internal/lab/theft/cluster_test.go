@@ -51,14 +51,16 @@ func TestMain(m *testing.M) {
 }
 
 // program builds the sealed command once, and returns its path.
-var program = sync.OnceValue(func() string {
-	path := filepath.Join(programDir, "sealed")
-	out, err := exec.Command("go", "build", "-o", path, "tidewater.example/sealed/cmd/sealed").CombinedOutput()
+var program = sync.OnceValue(func() string { return build("sealed") })
+
+func build(command string) string {
+	path := filepath.Join(programDir, command)
+	out, err := exec.Command("go", "build", "-o", path, "tidewater.example/sealed/cmd/"+command).CombinedOutput()
 	if err != nil {
-		panic(fmt.Sprintf("building sealed: %v\n%s", err, out))
+		panic(fmt.Sprintf("building %s: %v\n%s", command, err, out))
 	}
 	return path
-})
+}
 
 // sealed runs the stock program. If that fails, the error holds what it said.
 func sealed(args ...string) ([]byte, error) {
@@ -80,7 +82,10 @@ type cluster struct {
 	diskOf func(devnet.Process) disk.FS
 
 	state  *ledger.State
+	blocks []*ledger.Block
 	rekeys map[sign.PublicKey][]*handover.Rekey // all that the ledger has taken, by ID
+
+	founding []*sign.PrivateKey // of a stock, read before it started
 
 	author, recipient *client.Member
 	saved             []trade
@@ -158,7 +163,7 @@ func (c *cluster) apply(b *ledger.Block) {
 	c.must(c.state.Check(b))
 	next, err := c.state.Apply(b)
 	c.must(err)
-	c.state = next
+	c.state, c.blocks = next, append(c.blocks, b)
 	for _, note := range b.Body.Notes {
 		if r := handover.RekeyIn(note.Handover); r != nil {
 			c.rekeys[r.Node] = append(c.rekeys[r.Node], r)

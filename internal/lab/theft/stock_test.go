@@ -43,6 +43,11 @@ func newStock(t *testing.T, nodes int) stock {
 			}
 		}
 	})
+	for _, p := range c.Nodes() {
+		key, err := config.LoadKey(c.FoundingKeyPath(p))
+		c.must(err)
+		c.founding = append(c.founding, key)
+	}
 	c.must(c.Up(c.within(patience)))
 	c.reachRound(1, c.Nodes()...)
 	c.settle(c.Nodes()...)
