@@ -108,8 +108,8 @@ func (s *State) applyRekey(r *Rekey, env Env) error {
 	s.keys = keys
 	s.takeStocked(r)
 	s.takeLateOffer(r)
-	seat, offer := s.wonSeat(r.Node), r.Offer()
-	if offer == nil || seat < 0 || s.phase != Keying || s.offered.Has(seat) || !s.fresh(offer) || !offer.proven(s.Scope(), seat) {
+	seat, offer := s.timelyOffer(r)
+	if offer == nil || !s.fresh(offer) {
 		return nil
 	}
 	s.offers[seat] = offer
@@ -118,6 +118,15 @@ func (s *State) applyRekey(r *Rekey, env Env) error {
 		s.enter(Keying, env)
 	}
 	return nil
+}
+
+// timelyOffer returns the offer in r and its seat, if it is proven and the running attempt waits for it.
+func (s *State) timelyOffer(r *Rekey) (int, *Offer) {
+	seat, offer := s.wonSeat(r.Node), r.Offer()
+	if offer == nil || seat < 0 || s.phase != Keying || s.offered.Has(seat) || !offer.proven(s.Scope(), seat) {
+		return -1, nil
+	}
+	return seat, offer
 }
 
 // fresh stops two liars from sharing a key, and anyone from keeping a key of this epoch.

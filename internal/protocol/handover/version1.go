@@ -21,13 +21,26 @@ func (*Unreachable) Code(*wire.Codec) {}
 // CheckRetired returns code.Replayed for a note that a sealed block may hold, but no new one.
 func (s *State) CheckRetired(note []byte) error {
 	var n Note
-	if s.dealsEverySeat() || wire.Unmarshal(note, &n) != nil {
+	if wire.Unmarshal(note, &n) != nil {
 		return nil
 	}
-	if kind := n.Body.kind(); kind == kindAsk || kind == kindUnreachable {
+	if kind := n.Body.kind(); !s.dealsEverySeat() && (kind == kindAsk || kind == kindUnreachable) {
 		return code.Replayed.Errorf("a ledger of version 1 takes no new %s; allow version 2, or call a round", n.Kind())
 	}
+	if rekey, ok := n.Body.(*Rekey); ok && s.seatsOldBuild(rekey) {
+		return code.Replayed.Errorf("%v offers keys from a build of version 1, which cannot vote beside this one; upgrade it", rekey.Node)
+	}
 	return nil
+}
+
+// seatsOldBuild reports whether r has an offer that would count, from a build that supports only version 1.
+// Once the offer is too late the rekey must be taken, since its node signs no other, even after an upgrade.
+func (s *State) seatsOldBuild(r *Rekey) bool {
+	if offer := r.Offer(); offer == nil || offer.Version >= escrowVersion {
+		return false
+	}
+	_, offer := s.timelyOffer(r)
+	return offer != nil
 }
 
 // refreshes is the part of a schedule that only version 1 uses.
