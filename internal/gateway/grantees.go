@@ -3,22 +3,14 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/gateway/admission"
-	"tidewater.example/sealed/internal/net/follow"
-	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/genesis"
-	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 )
-
-// grantsInterval is how often a gateway sees whether the ledger's grants have changed.
-const grantsInterval = time.Second
 
 // grantees tells settlement, and other holders of a grant, from the crowd. Settlement needs far more than
 // an equal share of a gateway, so beside hundreds of greedy members it would fall behind for good.
@@ -65,28 +57,4 @@ func (g *gateway) takeClaim(ctx context.Context, encoded []byte) error {
 	v.member.grantKey.Store(&claim.Key)
 	g.limiters.grantees.claimed.Store(true)
 	return nil
-}
-
-// followGrants fetches the grants whenever the last block names another registry, until ctx ends.
-func (g *gateway) followGrants(ctx context.Context) {
-	var known digest.Hash
-	for follow.Sleep(ctx, grantsInterval) {
-		tip, e := g.recent.tip(), g.sitting.Load()
-		if !g.limiters.grantees.claimed.Load() || tip == nil || tip.Header.Registry == known {
-			continue
-		}
-		call, cancel := context.WithTimeout(ctx, fetchTimeout)
-		proof, err := first(call, e, func(ctx context.Context, from remote.Node) (*ledger.RegistryProof, error) {
-			proof, err := follow.Registry(ctx, from, g.verifier, &tip.Header, remote.RegistryRequest{})
-			if err != nil {
-				return nil, err
-			}
-			return proof, proof.Record.Verify(&tip.Header) // a later one is fetched once the gateway has its block
-		})
-		cancel()
-		if err == nil {
-			known = tip.Header.Registry
-			g.limiters.grantees.set(proof.Record.Grants)
-		}
-	}
 }

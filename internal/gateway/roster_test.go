@@ -57,6 +57,7 @@ func TestAGatewaySaysWhenItLacksTheRosterInForceAndServesOn(t *testing.T) {
 		first := after(g.members.roster.Load().Roster)
 		second := after(first)
 		hand(first)
+		r.with(func() { r.registry.Gateways = first.Gateways })
 		check := func(when string, inForce ledger.RosterRef, stale bool) {
 			r.with(func() { r.inForce = inForce })
 			r.trade(0)

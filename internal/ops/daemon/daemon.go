@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,7 +29,6 @@ import (
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/scrub"
 )
 
@@ -104,6 +102,9 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := checkRosterPath(c.Roster, path, c.Key, c.Genesis); err != nil {
+		return err
+	}
 	key, err := config.LoadKey(c.Key)
 	if err != nil {
 		return err
@@ -113,9 +114,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 		return err
 	}
 	defer p.close()
-	if err := p.checkGatewayKey(c.Roster); err != nil {
-		return err
-	}
+	_, inGenesis := p.genesis.Gateway(p.id)
 	paceCollector(gatewayHeadroom(usableMemory()))
 	relaxTimers()
 	watching, stop := context.WithCancel(ctx)
@@ -135,7 +134,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, p.gatewayReady, func() error {
 		return gateway.Run(ctx, gateway.Config{
 			Genesis: p.genesis, Key: key, Listen: c.Listen, Roster: c.Roster, Network: p.network, Log: p.log, Metrics: p.metrics,
-			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds, MachineBusy: machineBusy(),
+			Sockets: o.Sockets, Service: o.Service, Browsers: browsers, Seeds: c.Seeds, MachineBusy: machineBusy(), Newcomer: !inGenesis,
 		})
 	})
 }
@@ -206,18 +205,15 @@ func (p *process) run(ctx context.Context, ready func(context.Context) error, se
 	return nil
 }
 
-// checkGatewayKey refuses a key that no member would dial. Such a gateway would
-// follow the ledger and look ready.
-func (p *process) checkGatewayKey(rosterPath string) error {
-	key := p.id
-	if _, ok := p.genesis.Gateway(key); ok {
-		return nil
+// checkRosterPath refuses a roster setting that names another of the gateway's files, which it would take for a damaged roster and replace.
+func checkRosterPath(roster string, others ...string) error {
+	info, _ := os.Stat(roster)
+	for _, other := range others {
+		if theirs, _ := os.Stat(other); os.SameFile(info, theirs) {
+			return code.BadConfig.Errorf("roster: %s is the gateway's config, key or genesis; name a file of its own", roster)
+		}
 	}
-	roster, err := member.LoadRoster(rosterPath, p.genesis)
-	if err == nil && !slices.ContainsFunc(roster.Gateways, func(g genesis.Gateway) bool { return g.Key == key }) {
-		err = code.BadConfig.Errorf("key: %v is no gateway's in genesis or in roster %d; check the key file, or get the roster that admits it", key, roster.Number)
-	}
-	return err
+	return nil
 }
 
 // nodeReady asks the node as a peer would, so it also shows that peers can.

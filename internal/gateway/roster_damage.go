@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"encoding/json"
+	"os"
+
+	"tidewater.example/sealed/internal/crypto/digest"
+)
+
+// damagedSuffix ends the name under which a damaged roster is kept, since the next good one replaces it.
+const damagedSuffix = ".damaged"
+
+// keepDamaged copies aside a roster file that does not load, and reports whether it has.
+// It leaves another ledger's roster, which shows a mistake in the config.
+func (m *members) keepDamaged() bool {
+	data, err := os.ReadFile(m.path)
+	return err == nil && !ofAnotherLedger(data, m.genesis.ID()) && os.WriteFile(m.path+damagedSuffix, data, 0o600) == nil
+}
+
+// ofAnotherLedger reports whether a file names a ledger that differs from ours in both halves of its ID, as a flipped bit does not make it.
+func ofAnotherLedger(data []byte, ours digest.Hash) bool {
+	var file struct{ Ledger *digest.Hash }
+	if json.Unmarshal(data, &file) != nil || file.Ledger == nil {
+		return false
+	}
+	return [16]byte(file.Ledger[:]) != [16]byte(ours[:]) && [16]byte(file.Ledger[16:]) != [16]byte(ours[16:])
+}
