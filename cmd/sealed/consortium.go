@@ -36,26 +36,23 @@ type proposeAddNode struct {
 }
 
 func (c *proposeAddNode) Run(ctx context.Context) error {
-	return c.propose(ctx, authority.AddNodes, func(p *authority.Proposal, r *genesis.Registry) (err error) {
+	return c.proposeOn(ctx, authority.AddNodes, func(p *authority.Proposal, o *status.Observer, s *status.Survey) (err error) {
 		p.Descriptor, err = setup.LoadDescriptor(c.Descriptor)
 		if err != nil {
 			return err
 		}
-		newcomers, err := c.newcomers(p.Descriptor, r)
-		p.Nodes = authority.Place(r, newcomers, c.Seat)
+		newcomers, err := c.newcomers(ctx, o, s, p.Descriptor)
+		p.Nodes = authority.Place(&s.Registry.Registry, newcomers, c.Seat)
 		return err
 	})
 }
 
-func (c *proposeAddNode) newcomers(d *setup.Descriptor, r *genesis.Registry) (nodes []committee.Node, err error) {
+func (c *proposeAddNode) newcomers(ctx context.Context, o *status.Observer, s *status.Survey, d *setup.Descriptor) (nodes []committee.Node, err error) {
 	names := c.Names
 	for _, p := range d.Processes {
-		if _, _, listed := r.Node(p.Key); len(c.Names) == 0 && p.Role == setup.Node && !listed {
+		if len(c.Names) == 0 && p.Role == setup.Node {
 			names = append(names, p.Name)
 		}
-	}
-	if len(names) == 0 {
-		return nil, code.BadConfig.Errorf("descriptor: it has no node that the ledger lacks; have %s run `sealed operator add-node`", d.Operator)
 	}
 	for _, name := range names {
 		node, err := d.Node(name)
@@ -64,7 +61,18 @@ func (c *proposeAddNode) newcomers(d *setup.Descriptor, r *genesis.Registry) (no
 		}
 		nodes = append(nodes, node)
 	}
-	return nodes, nil
+	if len(c.Names) > 0 {
+		return nodes, nil
+	}
+	// A descriptor keeps the nodes that were retired. If the search for those is cut short, try says so.
+	nodes, err = authority.Newcomers(ctx, o, s, nodes)
+	switch {
+	case len(nodes) == 0:
+		return nil, code.BadConfig.Errorf("descriptor: it has no node that the ledger lacks; have %s run `sealed operator add-node`", d.Operator)
+	case errors.Is(err, code.Unconfirmed):
+		return nodes, nil
+	}
+	return nodes, err
 }
 
 type proposeRetireNode struct {

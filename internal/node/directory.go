@@ -16,7 +16,7 @@ type directory struct {
 	names     map[sign.PublicKey]string // of every node and gateway, by ID
 	addresses map[sign.PublicKey]string // likewise
 	gateways  map[sign.PublicKey]bool
-	seat      int // of this node's pool, or -1 until the ledger lists it
+	seat      int // whose columns this node keeps, or -1 if it is in no pool, and neither sits nor is drawn
 	dealer    bool
 
 	dealers, nodes []committee.Node // by seat; and all that the registry lists
@@ -47,6 +47,9 @@ func newDirectory(s *ledger.State, self sign.PublicKey) *directory {
 		d.addresses[winner.Key] = winner.Address
 		d.names[winner.Key], d.outsiders[winner.Key] = winner.Name, s.Handover.NodeKey(winner.Key)
 		d.insiders[winner.Key] = s.Handover.IncomingKey(seat)
+		if winner.Key == self {
+			d.seat = seat
+		}
 	}
 	for seat, dealer := range s.Committee.Seats {
 		d.addresses[dealer.Key] = dealer.Address

@@ -45,11 +45,6 @@ func (rp *replica) doubtVolumes() {
 	}
 }
 
-// missingUpTo reports whether the node lacks a column of a block up to a height, on its disk or in its archive.
-func (rp *replica) missingUpTo(height uint64) bool {
-	return rp.store.OwesVolumes() || rp.store.MissingUpTo(height)
-}
-
 // noRequest is that of a method which takes none.
 type noRequest struct{}
 

@@ -140,10 +140,13 @@ func (bf *backfill) takeStock() {
 	stuck.Positions = exact.Joined(ledger.MaxSpans)
 	stuck.Between = stuck.Positions.Len() - exact.Len()
 	missing := len(gaps)
-	if bf.store.OwesVolumes() {
+	if !bf.holdsVolumes() {
 		missing = fillPage
 	}
-	bf.holes.Store(&holes{missing: missing, damaged: damaged, stuck: stuck})
+	h := &holes{missing: missing, damaged: damaged, stuck: stuck, seat: v.seat, epoch: v.Committee.Epoch}
+	h.stocked = bf.judge(v, h, gaps)
+	bf.holes.Store(h)
+	bf.judged.raise()
 }
 
 // isWithin reports whether spans hold every position of a gap's batch.
@@ -157,4 +160,8 @@ type holes struct {
 	missing int // ordered batches without a column or a manifest
 	damaged int // blocks and batches that failed a read and are not mended, but for columns that are written off, or a retired node's
 	stuck   remote.Stuck
+
+	stocked bool // the verdict on all that, in this seat and epoch
+	seat    int
+	epoch   uint64
 }

@@ -65,7 +65,7 @@ func newMetrics(n *node) *metrics {
 	gauge("double_vote_proofs", "Proofs that a dealer signed twice, on the disk or refused by it.", func() uint64 { return uint64(n.dealer.evidence.Len()) })
 	gauge("disk_free_bytes", "The room that is left on the data folder's disk.", n.room.free.Load)
 	gauge("disk_shortfall", "1 if the node takes no trades for want of room, and 2 if it does not vote either.", func() uint64 { return uint64(n.room.shortfall()) })
-	flag("stocked", "Whether the node has caught up, and holds its columns of all but the latest blocks.", func() bool { return n.caughtUp.Load() && n.backfill.stocked(n.now()) })
+	flag("stocked", "Whether the node has shown since its start that it holds its columns, and lacks none but of the latest blocks.", func() bool { return n.backfill.stocked(n.ctx, n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
 	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
@@ -74,7 +74,7 @@ func newMetrics(n *node) *metrics {
 	gauge("ordering_timeout_level", "How many times the timeouts of voting have been doubled.", func() uint64 { return uint64(n.rotation.waiting().Level) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ordering_proposal_timeout_seconds", "How long this dealer waits for a proposal.")),
 		func() float64 { return n.rotation.waiting().Timeout.Seconds() })
-	flag("voting", "Whether the node votes.", n.rotation.voting)
+	flag("voting", "Whether the node votes.", func() bool { return n.rotation.voting() && !n.writes.hung() })
 	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {
 		t := n.rotation.term(n.now().Committee.Epoch)
 		return t != nil && t.vault.Load() != nil

@@ -10,13 +10,16 @@ import (
 	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
+	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/evidence"
@@ -39,6 +42,7 @@ type process struct {
 	pacer   *pacer.Pacer // of all background work
 
 	room     room
+	writes   writes
 	readOnly *readOnly // nil unless the node runs on an overlay
 }
 
@@ -127,13 +131,13 @@ type backfill struct {
 	follower *follower
 	accuser  *accuser
 
-	owedUpTo  atomic.Uint64       // the height at which a node that owes its columns caught up, or 0
-	joinsAt   atomic.Uint64       // the same for a node that is joining
-	joined    atomic.Bool         // it holds its columns up to there
-	filled    signal              // a column was fetched
-	gathering *semaphore.Weighted // bytes of the columns that may be gathered at once
-	idlers    sync.Map            // by key, until when a pool mate is not waited for
-	backlog   backlog.Backlog     // the gaps that could not be filled
+	proof     proof
+	archiver  atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
+	judged    signal                            // holes was replaced
+	filled    signal                            // a column was fetched
+	gathering *semaphore.Weighted               // bytes of the columns that may be gathered at once
+	idlers    sync.Map                          // by key, until when a pool mate is not waited for
+	backlog   backlog.Backlog                   // the gaps that could not be filled
 	holes     atomic.Pointer[holes]
 }
 
@@ -149,6 +153,7 @@ type dealer struct {
 
 	anchors    anchorChecks
 	covers     covers
+	vouching   vouching
 	early      earlyBallots
 	pace       consensus.Memory
 	evidence   evidence.Folder
@@ -200,6 +205,7 @@ func newNode(self sign.PublicKey) *node {
 	n.dealer = &dealer{
 		replica: r, sources: n.sources, rotation: n.rotation, server: n.server, follower: n.follower, accuser: n.accuser, backfill: n.backfill,
 		covers:     covers{searching: newRationedSlots(maxSearches, searchesPerGateway)},
+		vouching:   vouching{gathering: semaphore.NewWeighted(maxGathered), synced: recent.NewMap[batch.ID, struct{}](keptSynced)},
 		challenges: challenges.NewBatcher[*attestedTip](),
 		opening:    newSlots(openingSlots()),
 		storing:    newSlots(openingSlots()),

@@ -109,7 +109,7 @@ func TestADealerThatLostItsHistoryWaitsForNoPoolMate(t *testing.T) {
 		}
 		n.view.Store(n.newView(l.State, nil, nil))
 		n.caughtUp.Store(true)
-		err = errors.Join(n.backfill.noteDebt(), n.backfill.settleDebt())
+		err = errors.Join(n.backfill.noteDebt(), n.backfill.prove())
 		if hurries, waits := n.backfill.columnsNeeded(n.now()), n.backfill.awaitsColumns(n.now()); err != nil || hurries != lost || waits != lost {
 			t.Errorf("lost history: %v, hurries: %v, waits: %v, error: %v", lost, hurries, waits, err)
 		}

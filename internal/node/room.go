@@ -64,7 +64,11 @@ var errNoRoom = code.NoRoom.Errorf("this dealer's disk is nearly full, so it tak
 
 // watchRoom measures the disk for as long as the node runs.
 func (pr *process) watchRoom() {
-	for follow.Sleep(pr.ctx, measureEvery) {
+	for hung := false; follow.Sleep(pr.ctx, measureEvery); {
+		was := hung
+		if hung = pr.writes.hung(); hung && !was {
+			pr.Log.Error("a write to the disk has not returned, so this node neither takes trades nor votes; check the volumes of its data and its key", "dir", pr.Dir, "key", pr.KeyFile)
+		}
 		pr.measureRoom()
 	}
 }

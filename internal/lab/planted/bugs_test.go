@@ -140,8 +140,8 @@ var bugs = []bug{
 // unsyncedColumn needs a trial in which ordering has stopped when the power fails. Each block syncs
 // the columns before it, so in the usual trial the bug shows only if the power fails between two.
 var unsyncedColumn = bug{"ack before the column is synced", []edit{
-	{"internal/node/deliver.go", "synced <- dl.store.SyncBatch(id)", "synced <- nil"},
-	{"internal/node/deliver.go", "err := dl.store.SyncBatch(id);", "err := error(nil);"},
+	{"internal/node/deliver.go", "synced <- dl.syncBatch(id)", "synced <- nil"},
+	{"internal/node/deliver.go", "err := dl.syncBatch(id);", "err := error(nil);"},
 }, []string{"P2: an ack is not backed"}}
 
 // longGrace needs a trial of its own, since the usual one's loss of power ends every grace.

@@ -172,7 +172,7 @@ var flaws = []flaw{
 		{"internal/protocol/handover/opening.go", "clear(a.releases[:])", ""},
 	}, "protocol/handover.TestNoSingleFaultStrandsASeatInEscrow"},
 	{"H8 a wiped dealer votes without its columns", []edit{
-		{"internal/node/debt.go", "held < bf.before.Height", "held < bf.before.Height && false"},
+		{"internal/node/holdings.go", "held < reached", "held < reached && false"},
 	}, "lab/sim.TestDealersThatReturnByTheirTwinsLoseNoTrade"},
 	{"H8 a restart cancels the debt", []edit{
 		{"internal/storage/watermark/debt.go", "errors.Is(err, fs.ErrNotExist)", "err == nil || errors.Is(err, fs.ErrNotExist)"},

@@ -19,7 +19,7 @@ var quarry = []bug{
 	}, []string{"fork"}},
 
 	{"a lost trade", []edit{ // a new committee votes before it holds the last one's batches
-		{"internal/node/columns.go", "due == 0 || !bf.missingUpTo(due)", "true"},
+		{"internal/node/holdings.go", "due == 0 || bf.holdsUpTo(due)", "true"},
 	}, []string{"settlement", "columns", "read"}},
 
 	// The next three are the halts of journal/stalls.md.
@@ -51,7 +51,7 @@ var stormQuarry = []struct {
 		`{"Seats":4,"Pool":3,"HopMs":1,"Storms":4,"StormS":20,"Troubles":["calls","absences","deserted"]}`},
 
 	{bug{"wipes in a row lose a trade", []edit{ // bug 5
-		{"internal/node/debt.go", "held < bf.before.Height", "held < bf.before.Height && false"},
+		{"internal/node/holdings.go", "held < reached", "held < reached && false"},
 	}, []string{"handover", "settlement", "read"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","wipes in a row","no repairs"]}`},
 

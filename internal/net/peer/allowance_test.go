@@ -28,7 +28,7 @@ func crowded(t *testing.T) (server *Links, to Addr, insider *sign.PrivateKey) {
 		}
 		return Outsider
 	})
-	return server, Addr{key.Public(), server.Address(), key.Public()}, insider
+	return server, Addr{Key: key.Public(), Address: server.Address(), Holds: key.Public()}, insider
 }
 
 // ask makes calls on a link of their own, and leaves the answers unread.

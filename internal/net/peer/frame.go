@@ -58,6 +58,7 @@ type frame struct {
 	linger  time.Duration   // how long it may wait for company
 
 	holds  sign.PublicKey // the frame goes only to a peer that holds this key, unless it is zero
+	goesBy sign.PublicKey // likewise, only to one that states this ID
 	refuse func()         // if not nil, is called when the peer does not
 }
 

@@ -28,7 +28,7 @@ func TestADiallerRefusesACostlyCertificate(t *testing.T) {
 	}
 	defer liar.Close()
 	client, _ := start(t, sign.NewKey(), "")
-	client.Send(Addr{key.Public(), liar.Addr().String(), key.Public()}, vote, nil)
+	client.Send(Addr{Key: key.Public(), Address: liar.Addr().String(), Holds: key.Public()}, vote, nil)
 	conn, err := liar.Accept()
 	if err != nil {
 		t.Fatal(err)

@@ -228,7 +228,7 @@ func (k *link) write(burst []frame) error {
 		if f.withdrawn() {
 			continue
 		}
-		if !k.reaches(f.holds) {
+		if !k.reaches(f.holds) || f.goesBy != (sign.PublicKey{}) && !k.leadsTo(f.goesBy, nil) {
 			if f.refuse != nil {
 				f.refuse()
 			}

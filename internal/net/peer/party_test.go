@@ -38,7 +38,7 @@ func TestRequestsGoOnlyToTheHolderOfTheKey(t *testing.T) {
 		return nil, nil
 	})
 	voting := sign.NewKey()
-	dealer, anyone := Addr{to.Key, to.Address, voting.Public()}, Addr{Key: to.Key, Address: to.Address}
+	dealer, anyone := Addr{Key: to.Key, Address: to.Address, Holds: voting.Public()}, Addr{Key: to.Key, Address: to.Address}
 
 	client.Send(dealer, vote, nil)
 	want(t, code.Unauthenticated, errOf(client.Call(t.Context(), dealer, vote, nil)))

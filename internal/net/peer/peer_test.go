@@ -38,7 +38,7 @@ func start(t testing.TB, key *sign.PrivateKey, listen string) (*Links, Addr) {
 	l.Admit(func(Party) Standing { return Insider })
 	l.Handle(echo, echoes)
 	l.Handle(public, echoes)
-	return l, Addr{key.Public(), l.Address(), key.Public()}
+	return l, Addr{Key: key.Public(), Address: l.Address(), Holds: key.Public()}
 }
 
 func pair(t testing.TB) (client, server *Links, to Addr) {

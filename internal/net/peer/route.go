@@ -102,7 +102,14 @@ func (l *Links) Call(ctx context.Context, to Addr, m Method, request []byte) ([]
 		return nil, unavailable(to, err)
 	}
 	f := frame{kind: kindCall, method: m.ID, call: id, payload: request, meter: c.meter, unless: ctx.Done(), linger: m.Linger, holds: to.Holds}
+	if to.Exact {
+		f.goesBy = to.Key
+	}
 	f.refuse = func() {
+		if to.Exact && !k.leadsTo(to.Key, nil) {
+			r.finish(id, nil, code.Unauthenticated.Errorf("%s: another node listens at %s", m.Name, to.Address))
+			return
+		}
 		r.finish(id, nil, code.Unauthenticated.Errorf("%s: the peer at %s does not hold the key %s", m.Name, to.Address, to.Holds))
 	}
 	if alone {

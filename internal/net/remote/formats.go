@@ -138,7 +138,7 @@ type StatusReply struct {
 	Dealing  bool   `json:"dealing"`           // takes deliveries
 	Vault    bool   `json:"vault"`             // holds a vault share
 	Escrow   bool   `json:"escrow,omitempty"`  // it missed its handover, and its peers have yet to release its shares
-	Owes     bool   `json:"owes,omitempty"`    // it has lost history, and has not held all its columns since
+	Owes     bool   `json:"owes,omitempty"`    // it has a seat's columns to keep, and has not shown that it holds them
 	Joining  bool   `json:"joining,omitempty"` // a decree has added it, and it is in no draw until it holds its columns
 	Missing  int    `json:"missing"`           // columns still to fetch, up to a cap
 	Handover string `json:"handover"`          // its phase, and what it waits for
@@ -150,6 +150,12 @@ type StatusReply struct {
 	Stuck   Stuck `json:"stuck,omitzero"`
 
 	Progress *Progress `json:"-"`
+}
+
+// Stocked reports whether the node says that it holds its columns. Owes alone would do, but for nodes of
+// earlier builds, which set that only after a loss that they had noticed.
+func (s *StatusReply) Stocked() bool {
+	return !s.Owes && s.CaughtUp && !s.Behind && s.Damaged == 0 && s.Stuck.Count == 0
 }
 
 // Progress is how far a handover has come, seat by seat.

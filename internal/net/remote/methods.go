@@ -45,6 +45,7 @@ var (
 	Whisper = peer.Method{ID: 7, Name: "whisper", Lane: peer.Bulk, MaxRequest: 64 << 10} // a handover's messages off the ledger
 	Accuse  = peer.Method{ID: 31, Name: "accuse", Lane: peer.Repair, MaxRequest: small}
 	Summon  = peer.Method{ID: 33, Name: "summon", Lane: peer.Prompt, MaxRequest: small} // a dealer's height, to a winner that has yet to offer
+	Lack    = peer.Method{ID: 73, Name: "lack", Lane: peer.Prompt, MaxRequest: small}   // a proposed batch whose column the dealer cannot get
 	Repair  = peer.Method{ID: 13, Name: "repair", Lane: peer.Repair, MaxRequest: small, MaxReply: small}
 )
 

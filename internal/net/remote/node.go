@@ -27,6 +27,12 @@ func At(network peer.Network, n committee.Node) Node {
 	return Node{Network: network, Name: n.Name, Addr: peer.Addr{Key: n.Key, Address: n.Address}}
 }
 
+// Itself returns the way to n, but to no other node at its address.
+func (n Node) Itself() Node {
+	n.Addr.Exact = true
+	return n
+}
+
 // Seeds returns the way to whoever listens at each address.
 func Seeds(network peer.Network, addresses []string) (nodes []Node) {
 	for _, address := range addresses {
@@ -119,7 +125,14 @@ func (n Node) ReadList(ctx context.Context, queries read.QueryList) (read.Answer
 
 // Status asks the node how it is. Anyone at its address may answer.
 func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error) {
-	reply, err := call[StatusReply](ctx, n, Status, wire.Marshal(&r))
+	n.Addr.Holds = sign.PublicKey{}
+	return n.VotersStatus(ctx, r)
+}
+
+// VotersStatus is Status for a claim that is to count towards a quorum. It fails with
+// code.Unauthenticated unless a [Dealer] holds its seat's voting key.
+func (n Node) VotersStatus(ctx context.Context, r StatusRequest) (*StatusReply, error) {
+	reply, err := callAt[StatusReply](ctx, n.Network, n.Addr, Status, wire.Marshal(&r))
 	if err != nil {
 		return nil, err
 	}
@@ -136,12 +149,6 @@ func (n Node) Status(ctx context.Context, r StatusRequest) (*StatusReply, error)
 // Registry returns the node's unchecked registry. follow.Registry checks it.
 func (n Node) Registry(ctx context.Context, r RegistryRequest) (*ledger.RegistryProof, error) {
 	return call[ledger.RegistryProof](ctx, n, Registry, wire.Marshal(&r))
-}
-
-// VotersStatus is Status for a claim that is to count towards a quorum. It fails with
-// code.Unauthenticated unless a [Dealer] holds its seat's voting key.
-func (n Node) VotersStatus(ctx context.Context) (*StatusReply, error) {
-	return callAt[StatusReply](ctx, n.Network, n.Addr, Status, wire.Marshal(new(StatusRequest)))
 }
 
 // Blocks returns unchecked blocks.

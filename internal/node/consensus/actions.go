@@ -58,6 +58,9 @@ func (e *Engine) keepSaving(last ibft.Record) {
 // save tells the node of a new lock before the record holds it, so every lock on disk has been told of. A lock that
 // was found at the start is not told of again, since that could undo what the node has noted of a later one.
 func (e *Engine) save(r ibft.Record, lockChanged bool) error {
+	if e.cfg.Writing != nil {
+		defer e.cfg.Writing()()
+	}
 	if lockChanged && r.Lock.Block != nil {
 		if err := e.cfg.App.Locking(r.Height, r.Lock.Block.Body); err != nil {
 			return err

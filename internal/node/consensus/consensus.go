@@ -33,6 +33,8 @@ type Config struct {
 	Dir    string
 	FS     disk.FS
 	Mirror signing.Mirror
+	// Writing, if set, is called before each write of the record, and its result after that.
+	Writing func() (done func())
 
 	Interval time.Duration // the least time from a turn that makes a block to the next turn
 	Memory   *Memory       // may be nil

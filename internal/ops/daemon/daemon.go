@@ -241,7 +241,7 @@ func checkReady(status *remote.StatusReply) error {
 		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
 	if status.Owes {
-		return errors.New("it has lost history, and is fetching its columns")
+		return errors.New("it has not shown that it holds its columns: it is fetching them or waits for a block, or its disk or archive fails")
 	}
 	return nil
 }

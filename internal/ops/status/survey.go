@@ -261,7 +261,7 @@ func (o *Observer) askInTurn(ctx context.Context, nodes []remote.Node, r remote.
 			defer func() { <-open }()
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
-			if reply, err := node.Status(ctx, r); err == nil && reply.Ledger == o.ledger() {
+			if reply, err := account(ctx, node, r); err == nil && reply.Ledger == o.ledger() {
 				replies[i] = reply
 			}
 		})
