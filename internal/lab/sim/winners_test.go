@@ -50,11 +50,11 @@ func TestWinnersThatCouldNotVoteOfferNoKeys(t *testing.T) {
 	t.Parallel()
 	Run(t, Options{Seats: 4, Pool: 2}, func(t *testing.T, c *Cluster) {
 		r := newHandoverRig(t, c)
-		must(t, r.saveLarge(200))
+		must(t, r.saveLarge(100))
 		for _, p := range r.standbys()[:2] {
-			leave(p, 0.06)
+			leave(p, 0.05)
+			r.require("its full disk", func() bool { return p.Status().Full })
 		}
-		time.Sleep(3 * time.Second)
 		r.callRound()
 		time.Sleep(30 * time.Second)
 		if err := r.save(20 * time.Second); err != nil {
