@@ -13,9 +13,20 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// standbys returns the running nodes that have no seat. In pools of two they win the next draw.
+// standbys returns the running nodes that have no seat.
 func (r *handoverRig) standbys() []*Process {
 	return slices.DeleteFunc(slices.Clone(r.Nodes()), func(p *Process) bool { return !p.Up() || p.Status().Dealer })
+}
+
+// retireDealers leaves only the standbys to be drawn.
+func (r *handoverRig) retireDealers() {
+	retire := ledger.Decree{Act: ledger.RetireNodes}
+	for _, p := range r.Nodes() {
+		if listed, seat, _ := r.Genesis.Node(p.Key); p.Status().Dealer {
+			retire.Nodes = append(retire.Nodes, ledger.SeatedNode{Seat: seat, Node: listed})
+		}
+	}
+	r.decree(retire)
 }
 
 // One winner is dead, so the handover needs the one that is replaced.
@@ -25,6 +36,7 @@ func TestAWinnerThatIsReplacedDuringItsDrawFetchesItsColumns(t *testing.T) {
 	wrap := func(_ context.Context, _ *Process, links peer.Network) peer.Network { return noColumns{links, &held} }
 	Run(t, Options{Seats: 4, Pool: 2, Wrap: wrap}, func(t *testing.T, c *Cluster) {
 		r := newHandoverRig(t, c)
+		r.retireDealers()
 		dead, away := r.standbys()[0], r.standbys()[1]
 		dead.Crash()
 		away.Crash()
@@ -50,6 +62,7 @@ func TestWinnersThatCouldNotVoteOfferNoKeys(t *testing.T) {
 	t.Parallel()
 	Run(t, Options{Seats: 4, Pool: 2}, func(t *testing.T, c *Cluster) {
 		r := newHandoverRig(t, c)
+		r.retireDealers()
 		must(t, r.saveLarge(100))
 		for _, p := range r.standbys()[:2] {
 			leave(p, 0.05)
