@@ -1,0 +1,48 @@
+# What a node holds
+
+## The problem
+
+Independent testers, all models, lost trades with receipts while they followed the runbook and waited for each of its signals
+([270](bugs/270-a-receipt-for-a-lost-batch.md), [271](bugs/271-a-power-cut-hides-a-rollback.md), [272](bugs/272-ready-with-no-columns.md),
+[275](bugs/275-a-waiver-with-no-search.md)). Each time a node said "held" because it knew of nothing to the contrary. It took an old ack, a missing debt or a waiver for evidence.
+
+Two rules now keep t honest holders of every batch. A seal shows that a quorum held the batch when they voted. And a node is ready only once it again holds all that it may have held before its start.
+
+## Batches that wait for a block
+
+Only the last design was built. The others failed on paper.
+
+| Design | Why not |
+|---|---|
+| A dealer with a debt checks its columns before it votes | Three of the testers' four losses make no debt. |
+| Gateways give a certificate up sooner | A cut-off dealer or a lying gateway keeps it for the epoch. |
+| Only a dealer that restarted, or whose ack is in the certificate, checks | Of four dealers, one loses the batch and is ready again, and one never had it. The latter and two holders seal it. One death or liar then leaves one column. |
+| A dealer without its column prepares with a doubt | That needs 33 of 64 holders, of whom 21 may lie, and a rebuild takes 22. |
+| Each start asks for a renewal, which voids all certificates | A rolling restart would take 64 handovers. |
+| **Every dealer holds its column before it prepares** | Chosen. It has no state that a loss could take away. |
+
+The fear was that blocks would wait for slow dealers. They do not: the quorum that has just acknowledged a batch holds it, and so do the seats in reserve. For them the check is two look-ups in memory or the index.
+A dealer that lacks its column waits 40 ms, as it does for a manifest, and then asks the proposer, which keeps it as a spare. That happens within the fetcher's window for votes, and stops once the others have ordered the batch.
+
+### A batch that is lost must block nothing
+
+At most f honest dealers hold a batch that cannot be rebuilt, so f + 1 propose without it, and saving goes on. But the holders would waste every turn on it, and call for blocks until the epoch ends.
+
+- Dropping a certificate after a failed turn would also drop healthy ones whenever rounds time out, which is when that hurts most.
+- Having the proposer gather t columns as proof sends more because things are slow.
+- Chosen: a voter whose search has failed says so to all, in 32 bytes. Over f such reports set the batch aside, for 2 s and then twice as long each time. Liars are too few, and earlier builds ignore the message.
+
+## Ordered batches
+
+The old rule was to be ready unless a loss was noticed. Each find was a loss that went unnoticed, so the rule was turned round: every start is in doubt. Votes still wait only after a known loss, or one lost batch would stop the ledger after any blackout.
+
+The verdict travels in the status's existing `owes` flag. A new field would have needed a new version of that message, and tools of earlier builds would have ignored it.
+
+A block can be sealed on prepares from before a loss. So a dealer with a debt, or with a signature at the undecided height, asks for that block, and is ready only once it holds that block's columns too.
+
+## What is left
+
+- A dealer's first prepare at a height leaves no record. If it then loses just its pending batches, with no trace, it can be ready while that height is undecided. To lose a trade so, the height must stay undecided through over f such losses in turn, although each node reaches a quorum to catch up. An empty block after every start would close that. It was not built, since no restarted node would then be ready while ordering is stopped.
+- A gateway keeps at most 48 unordered batches. If that many are lost, it takes no trades until it gives them up, within two minutes, and members turn to other gateways.
+- Until a quorum runs this build, dealers of earlier ones vote without their columns.
+- Damage that nothing has read is still unknown ([96](bugs/96-every-copy-lost.md)).
