@@ -3,7 +3,6 @@ package mend
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -39,7 +38,7 @@ type remains struct {
 }
 
 // gather reads the logs of some histories.
-func gather(ctx context.Context, fsys disk.FS, histories []string, sought []Record) (*remains, error) {
+func gather(ctx context.Context, fsys disk.FS, histories []string, sought []Record) (_ *remains, err error) {
 	r, wanted := &remains{intact: make(map[string][]remnant)}, make(map[string]bool)
 	for _, record := range sought {
 		wanted[string(digest.U64(record.Height))], wanted[string(record.Batch[:])] = true, true
@@ -52,20 +51,8 @@ func gather(ctx context.Context, fsys disk.FS, histories []string, sought []Reco
 		}
 		return ctx.Err()
 	}
-	for _, history := range histories {
-		damage := 0
-		err := store.Salvage(fsys, history, keepIfWanted, func(stretch []byte) error {
-			r.stretches, damage = append(r.stretches, stretch), damage+len(stretch)
-			if damage > maxDamage {
-				return fmt.Errorf("over %d MiB of it are damaged; use another node's folder, or fewer of its log files", maxDamage>>20)
-			}
-			return ctx.Err()
-		})
-		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", history, err)
-		}
-	}
-	return r, nil
+	r.stretches, err = salvage(ctx, fsys, histories, keepIfWanted)
+	return r, err
 }
 
 // ofBlockAfter returns the copies of a block, which it knows by the hash of the one before.

@@ -8,7 +8,7 @@
 // # Mending from damaged copies
 //
 // internal/ops/mend walks a stopped node's history from genesis, and looks for each block or manifest that it lacks
-// in the logs that it is given.
+// in the logs that it is given. It goes past that history's end if the damage lies there (ahead.go).
 //
 //  1. It finds a damaged copy by any quarter of a hash that the record must contain, or by bytes that it shares
 //     with another copy. So the record's header and key may be gone.

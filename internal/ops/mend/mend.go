@@ -51,6 +51,10 @@ func Run(ctx context.Context, fsys disk.FS, g *genesis.Genesis, dir string, othe
 
 	// The first walk finds what is lacking. A mended block can show that its manifests are too.
 	m := mender{store: s, genesis: g, remains: new(remains)}
+	last, _ := s.Reached()
+	if m.last, err = reach(ctx, fsys, histories, last); err != nil {
+		return report, err
+	}
 	for sought := []Record(nil); ; sought = m.Lacking {
 		if sought != nil {
 			m.remains, err = gather(ctx, fsys, histories, sought)
@@ -68,6 +72,7 @@ type mender struct {
 	store   *store.Store
 	genesis *genesis.Genesis
 	remains *remains
+	last    uint64 // the height up to which the history must be whole
 	Report
 }
 
@@ -82,8 +87,7 @@ func (m *mender) walk(ctx context.Context) error {
 		}
 		chain = state.Chain
 	}
-	last, _ := m.store.Reached()
-	for height := chain.Tip.Height + 1; height <= last; height++ {
+	for height := chain.Tip.Height + 1; height <= m.last; height++ {
 		b, err := m.store.HeldBlock(height)
 		if store.Absent(err) {
 			continue
@@ -103,7 +107,7 @@ func (m *mender) walk(ctx context.Context) error {
 		}
 		chain = chain.After(b)
 	}
-	_, err := m.fillHole(chain, last, nil)
+	_, err := m.fillHole(chain, m.last, nil)
 	return err
 }
 
