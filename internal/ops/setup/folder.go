@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/rogpeppe/go-internal/lockedfile"
+
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -22,6 +24,7 @@ import (
 //	operator.key  descriptor.json
 //	revealed-*                      the terms for which a random value was revealed
 //	generation                      that of the last reset
+//	.lock                           held by a command that changes the folder
 //	NAME/config.toml                for each process; copy it to its machine
 //	NAME/key  NAME/founding.key     move them there, and keep no copy of a node's
 type Folder string
@@ -66,6 +69,11 @@ type Settings struct {
 // Add makes a process's key and config file, and lists it in the descriptor.
 func (f Folder) Add(role Role, s Settings) (Process, error) {
 	p := Process{Role: role, Name: s.Name, Address: s.Address}
+	unlock, err := f.lock()
+	if err != nil {
+		return p, err
+	}
+	defer unlock()
 	d, operator, err := f.load()
 	if err != nil {
 		return p, err
@@ -126,10 +134,18 @@ func listenFor(address string) string {
 	return ":" + port
 }
 
-func (f Folder) load() (*Descriptor, *sign.PrivateKey, error) {
+// lock waits until no other command is changing the folder.
+func (f Folder) lock() (unlock func(), err error) {
 	if _, err := os.Stat(f.KeyPath()); err != nil {
-		return nil, nil, code.BadConfig.Errorf("dir: %s holds no operator's key; make one with `sealed operator init`", f)
+		return nil, code.BadConfig.Errorf("dir: %s holds no operator's key; make one with `sealed operator init`", f)
 	}
+	if unlock, err = lockedfile.MutexAt(f.path(".lock")).Lock(); err != nil {
+		return nil, code.BadConfig.Errorf("dir: %v; choose a folder that you may write to, on a file system that has locks", err)
+	}
+	return unlock, nil
+}
+
+func (f Folder) load() (*Descriptor, *sign.PrivateKey, error) {
 	key, err := config.LoadKey(f.KeyPath())
 	if err != nil {
 		return nil, nil, err

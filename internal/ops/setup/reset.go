@@ -66,6 +66,11 @@ func Spare(node *config.Node) []byte {
 // exceeds the last one too. Otherwise a reset that was made by a fast clock, and copied but
 // never used, would outrank the later ones.
 func (f Folder) nextGeneration(now time.Time) (uint64, error) {
+	unlock, err := f.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	path, generation := f.path("generation"), uint64(max(now.Unix(), 1))
 	switch last, err := disk.Load(disk.OS, path); {
 	case err == nil && len(last) == 8:

@@ -57,6 +57,11 @@ func (d *Descriptor) contributor() genesis.Contributor {
 // Recommit puts a commitment to a new random value in the descriptor, for a
 // ceremony that starts again. The descriptor then matches no earlier genesis.
 func (f Folder) Recommit() error {
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	d, operator, err := f.load()
 	if err != nil {
 		return err
@@ -69,6 +74,11 @@ func (f Folder) Recommit() error {
 // value for them. It never reveals one value for two sets of terms: whoever wrote
 // the second might have known every value, and so have picked the founders.
 func (f Folder) Reveal(terms *genesis.Genesis) (*Reveal, error) {
+	unlock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	d, operator, err := f.load()
 	if err != nil {
 		return nil, err
