@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/node/join"
 )
 
@@ -37,12 +38,8 @@ func (rp *replica) joinIfEmpty() error {
 	return rp.hold(rp.now().State)
 }
 
-// doubtVolumes has the node owe dropped volumes that it has not read back itself. Its history may be a copy
-// of a pool mate's, whose volumes are in another operator's archive.
 func (rp *replica) doubtVolumes() {
-	if rp.mark.Verified().Volumes < rp.store.Base().Volumes {
-		rp.store.OweVolumes()
-	}
+	archiver.DoubtVolumes(rp.store, rp.cold, rp.mark.Verified(), rp.now().seat)
 }
 
 // noRequest is that of a method which takes none.

@@ -128,9 +128,15 @@ func (p past) columns(id batch.ID) ([]batch.Column, error) {
 		return columns, err
 	}
 	height, archived := p.store.ArchivedAt(id)
-	seat := p.now().seat
-	if !archived || seat < 0 {
+	if !archived {
 		return nil, err
+	}
+	seat := p.now().seat
+	if seat < 0 { // a node that was replaced may be the last to have its old seat's columns
+		mark := p.mark.Verified()
+		if seat = mark.Seat; len(mark.Archives) == 0 {
+			return nil, err
+		}
 	}
 	return fromArchive(p, func() ([]batch.Column, error) { return p.cold.Columns(p.ctx, height, id, seat) })
 }

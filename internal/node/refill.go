@@ -43,11 +43,13 @@ func newArchiveHost(bf *backfill) archiveHost {
 
 func (h archiveHost) State() *ledger.State { return h.now().State }
 
+func (h archiveHost) CaughtUp() bool { return h.caughtUp.Load() }
+
 func (h archiveHost) Stocked() { h.changed.raise() }
 
 func (h archiveHost) want(priority fetch.Priority, bytes int) fetch.Want {
 	v := h.now()
-	return fetch.Want{Priority: priority, Bytes: bytes, Sources: [][]committee.Node{h.sources.latestDealers(v)}, Fallback: v.nodes}
+	return fetch.Want{Priority: priority, Bytes: bytes, Sources: [][]committee.Node{h.sources.latestDealers(v)}, Fallback: v.nodes, LastResort: v.unlisted}
 }
 
 // get is [fetch.Fetcher.Get], with each check under a turn of the pacer.
@@ -213,7 +215,7 @@ func (h archiveHost) fetchBundle(ctx context.Context, want fetch.Want, bundle []
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	want.Fallback = nil
+	want.Fallback, want.LastResort = nil, nil
 	err := h.get(ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
 		return new(gapsInHand).askBundle(ctx, h.backfill, from, bundle)
 	})

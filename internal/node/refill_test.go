@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/wire"
@@ -16,6 +17,8 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // A falseSupplier changes a bit in each bundle of columns, and in turn a header, a seal or a manifest of each run of blocks.
@@ -88,4 +91,34 @@ func TestARefillAsksInRunsAndBundlesBesideALiar(t *testing.T) {
 	}
 	r.stop(r.Nodes()[1], r.Nodes()[2])
 	r.readAll(client.AnyRoad)
+}
+
+func TestAReplacedNodeSuppliesItsArchivedColumns(t *testing.T) {
+	c, archives := newCluster(t, 4, 8), t.TempDir()
+	c.archive = func(p devnet.Process) archiver.Options {
+		folder, err := archive.CreateFolder(disk.OS, filepath.Join(archives, p.Name))
+		ok(t, err)
+		return archiver.Options{Archives: []archive.Archive{folder}, VolumeTrades: 1, HotVolumes: 1, Wait: 200 * time.Millisecond}
+	}
+	c.up()
+	c.save(1)
+	c.age()
+	c.untilDropped(1)
+	reply, err := c.Remote(c.Nodes()[0]).Blocks(c.ctx, remote.BlocksRequest{Position: 1})
+	ok(t, err)
+
+	// After a join none of the columns lingers in its log.
+	p := c.with(devnet.Standby, c.Committee(c.ctx))[0]
+	c.stop(p)
+	c.wipe(p)
+	c.start(p)
+	c.until(p, "returned", func(s *remote.StatusReply) bool { return s.CaughtUp && s.Missing == 0 })
+	status, err := c.Remote(p).Status(c.ctx, remote.StatusRequest{})
+	ok(t, err)
+	c.replace(p, status.Decrees+1)
+	c.until(p, "saw its replacement", func(s *remote.StatusReply) bool { return s.Decrees > status.Decrees })
+	asked := remote.Node{Network: c.impersonate(c.gateways()[0], peer.Options{}), Addr: c.Remote(p).Addr}
+	if columns, err := asked.Columns(c.ctx, reply.Blocks[0].Body.Entries[0].Certificate.Batch); err != nil || len(columns) != 1 || columns[0].Seat != p.Seat {
+		t.Errorf("it gave %d columns: %v", len(columns), err)
+	}
 }

@@ -1,13 +1,13 @@
 // Package archiver moves a node's old history to its operator's archives, and keeps it whole there.
 //
-// Three loops run in the background, and nothing else in the node waits for them. One packs blocks into
+// Four loops run in the background, and nothing else in the node waits for them. One packs blocks into
 // volumes as they come (pack.go). One sees that each archive has a volume's files, and drops the volume
-// once it has read them back (drop.go). One looks for dropped files that an archive has lost, and makes
+// once it has read them back (drop.go). One for each archive looks for dropped files that it has lost (survey.go), and one makes
 // them again from the other seats (mend.go). The nodes of one operator share an archive, and take turns to put (file.go).
 //
-// A node that joined from a snapshot also looks for the volumes before that (owed.go).
+// Whether the node holds what it has dropped, or what came before its snapshot, is judged in one place (stock.go).
 //
-// Only the catalogue and the store's base are durable. After a restart the rest is found out again.
+// Only the catalogue, the store's base and the mark (mark.go) are durable. After a restart the rest is found out again.
 package archiver
 
 import (
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +27,15 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/scrub"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // Defaults.
@@ -48,6 +52,7 @@ type Options struct {
 	VolumeTrades int           // how many trades end a volume
 	HotVolumes   int           // how many of the latest volumes stay on the disk
 	Wait         time.Duration // from first seeing a copy to the reading back that allows a drop; the other pauses are fractions of it
+	KeyMayDelete bool          // a bucket counts even if the nodes' key could empty it
 }
 
 func (o Options) withDefaults() Options {
@@ -70,7 +75,9 @@ func (o Options) VolumeBytes() uint32 {
 type Host interface {
 	// State returns the state after the last durable block.
 	State() *ledger.State
-	// Stocked is called when the node has ceased to owe volumes.
+	// CaughtUp reports whether the node has reached the ledger's tip in this run. Until then a search that fails shows nothing.
+	CaughtUp() bool
+	// Stocked is called when the node has ceased to owe volumes, and when the answer of Whole or Fit has changed.
 	Stocked()
 	// FetchBlocks returns at least one and at most count blocks that have passed a check, and any of their manifests, if those are wanted.
 	FetchBlocks(ctx context.Context, first uint64, count int, manifests bool, check func([]ledger.Block) error) (*remote.BlocksReply, error)
@@ -94,6 +101,8 @@ type Config struct {
 	Marks   Marks
 	Pacer   *pacer.Pacer
 	Log     *slog.Logger
+
+	ScrubEvery time.Duration // the scrub's period, or 0 for its default
 }
 
 // An Archiver serves one node. Its metrics may be read while it runs.
@@ -103,25 +112,32 @@ type Archiver struct {
 	stagger   float64 // from 0 to 1; it sets this node's bursts of work apart from the others'
 	warnings  *rate.Limiter
 
-	unstored, overdue, lost, unlisted, fewestSeats atomic.Int64
+	began         time.Time
+	droppedBefore uint64 // the volumes that had been dropped by then
+	settling      sync.Once
 
-	marking sync.Mutex // held while Marks are used
+	unstored, overdue, fewestSeats atomic.Int64
 
-	mu       sync.Mutex
-	suspects []cold.File        // for the mender to look at
-	owed     map[cold.File]bool // of the owed files that have been looked for: whether each is there, or is with the mender
+	marking sync.Mutex         // held while Marks are used
+	mark    watermark.Verified // as last stored
+
+	mu      sync.Mutex // never held during a request or a write
+	stocks  []*stock   // by archive
+	rescues map[uint64]rescue
 }
 
 // New returns an Archiver that has not begun.
 func New(c Config) *Archiver {
 	c.Options = c.withDefaults()
+	c.ScrubEvery = cmp.Or(c.ScrubEvery, scrub.DefaultEvery)
 	a := &Archiver{
-		Config: c, catalogue: c.Reader.Catalogue, owed: make(map[cold.File]bool),
+		Config: c, catalogue: c.Reader.Catalogue, rescues: make(map[uint64]rescue),
+		began: time.Now(), droppedBefore: c.Store.Base().Volumes, mark: c.Marks.Verified(),
 		stagger: rand.New(rand.NewChaCha8(c.Self)).Float64(), warnings: rate.NewLimiter(rate.Every(c.Wait/5), 4),
 	}
 	a.fewestSeats.Store(int64(c.Genesis.Size()))
-	if len(c.Reader.Sites) > 1 { // one may be new, and its operator must know when it has everything
-		a.unlisted.Store(int64(c.Store.Base().Volumes))
+	for _, site := range c.Reader.Sites {
+		a.stocks = append(a.stocks, a.recall(site))
 	}
 	return a
 }
@@ -133,7 +149,10 @@ func (a *Archiver) Run(ctx context.Context) {
 	loops.Go(func() { a.packVolumes(ctx) })
 	loops.Go(func() { a.dropVolumes(ctx) })
 	loops.Go(func() { a.mendVolumes(ctx) })
-	loops.Go(func() { a.settleVolumes(ctx) })
+	for _, site := range a.Reader.Sites {
+		loops.Go(func() { a.watchArchive(ctx, site) })
+	}
+	defer time.AfterFunc(startGrace, a.Host.Stocked).Stop()
 	loops.Go(func() { a.countSeats(ctx) })
 	loops.Wait()
 }
@@ -147,12 +166,23 @@ func (a *Archiver) warn(ctx context.Context, what string, err error) {
 // poll is the pause between two looks at the archives.
 func (a *Archiver) poll() time.Duration { return a.Wait / 10 }
 
+// checkKeeps fails with [archive.ErrUnsafe] for a folder that may be a bare mount point, and for a bucket that a bad node could empty.
+func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
+	if _, isFolder := site.Archive.(*archive.Folder); a.KeyMayDelete && !isFolder {
+		return nil
+	}
+	return site.CheckKeeps(ctx)
+}
+
 var errReplaced = errors.New("this node has no seat")
 
-// seat returns this node's. A dealer that was replaced keeps it until its term ends.
+// seat returns this node's. A dealer or a winner that was replaced keeps it until its term ends.
 func (a *Archiver) seat() (seat int, ok bool) {
 	state := a.Host.State()
 	if _, seat, listed := state.Registry.Node(a.Self); listed {
+		return seat, true
+	}
+	if seat := slices.IndexFunc(state.Handover.Incoming(), func(n committee.Node) bool { return n.Key == a.Self }); seat >= 0 {
 		return seat, true
 	}
 	return state.Committee.SeatOf(a.Self)
@@ -165,9 +195,14 @@ func (a *Archiver) files(number uint64) (files []cold.File, err error) {
 		return nil, errReplaced
 	}
 	for _, site := range a.Reader.Sites {
-		for _, k := range []volume.Kind{volume.Common, volume.Seals, volume.Kind(seat)} {
-			files = append(files, cold.File{Site: site, Volume: number, Kind: k})
-		}
+		files = append(files, filesAt(site, number, seat)...)
 	}
 	return files, nil
+}
+
+func filesAt(site *cold.Site, number uint64, seat int) (files []cold.File) {
+	for _, k := range []volume.Kind{volume.Common, volume.Seals, volume.Kind(seat)} {
+		files = append(files, cold.File{Site: site, Volume: number, Kind: k})
+	}
+	return files
 }

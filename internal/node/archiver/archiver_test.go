@@ -3,6 +3,7 @@ package archiver
 import (
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -191,14 +192,14 @@ func TestAnEmptiedArchiveRefills(t *testing.T) {
 		r.peersAway.Store(true)
 		b.with(func() { clear(b.copies) })
 		time.Sleep(settle)
-		if lost := members[0].lost.Load(); lost != droppable {
+		if lost := members[0].count().lost; lost != droppable {
 			t.Errorf("%d volumes count as lost", lost)
 		}
 		r.peersAway.Store(false)
 		time.Sleep(settle)
 		for _, m := range members {
-			if m.wantWhole(); m.lost.Load() != 0 {
-				t.Errorf("%d volumes still count as lost", m.lost.Load())
+			if m.wantWhole(); m.count().lost != 0 {
+				t.Errorf("%d volumes still count as lost", m.count().lost)
 			}
 		}
 	})
@@ -331,30 +332,29 @@ func TestAJoinedNodeOwesItsVolumesUntilItHasFoundThem(t *testing.T) {
 		b := newBucket()
 		former := r.start(0, b)
 		time.Sleep(settle)
-		wiped, newcomer, emptied := r.open(former.adopted(), 0, b), r.open(former.adopted(), 4, b), r.open(former.adopted(), 0, newBucket())
+		wiped, emptied := r.openMarked(former.adopted(), 0, former.Verified(), b), r.openMarked(former.adopted(), 0, former.Verified(), newBucket())
+		newcomer := r.open(former.adopted(), 4, b)
 		former.stop()
 		r.peersAway.Store(true)
-		wiped.SetVerified(former.Verified())
-		emptied.SetVerified(former.Verified())
+		wiped.run()
+		time.Sleep(time.Second)
+		if wiped.Store.OwesVolumes() {
+			t.Error("a node whose archive is whole waits for something")
+		}
 		b.with(func() {
 			name := former.catalogue.At(1).Name(r.Genesis.ID(), 0)
 			b.copies[name][0] = forge(t, b.copies[name][0], flipLast)
 		})
-		for _, m := range []*member{wiped, newcomer, emptied} {
-			m.run()
-		}
-		time.Sleep(time.Second)
-		if wiped.Store.OwesVolumes() {
-			t.Error("a node that has verified its archive needs more than a listing")
-		}
+		newcomer.run()
+		emptied.run()
 		time.Sleep(settle)
-		if !newcomer.Store.OwesVolumes() || !emptied.Store.OwesVolumes() || newcomer.Verified().Volumes > 0 {
+		if !newcomer.Store.OwesVolumes() || !emptied.Store.OwesVolumes() || readBack(newcomer.Verified(), newcomer.Reader, b.String(), 0).Volumes > 1 {
 			t.Error("a node counts a false file, or none, as held")
 		}
 		r.peersAway.Store(false)
 		time.Sleep(settle)
 		for _, m := range []*member{newcomer, emptied} {
-			if m.wantWhole(); m.Store.OwesVolumes() || m.Verified() != former.Verified() {
+			if m.wantWhole(); m.Store.OwesVolumes() || !reflect.DeepEqual(m.Verified(), former.Verified()) {
 				t.Errorf("a node still owes volumes, or has noted %+v", m.Verified())
 			}
 		}

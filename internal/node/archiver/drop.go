@@ -136,13 +136,12 @@ func (d *dropper) checkContinuity() error {
 			return err
 		}
 		for _, f := range files {
-			copies, err := f.Site.Copies(d.loop.ctx, d.catalogue.At(n), f.Kind)
+			_, damage, err := d.check(d.loop, f, func(archive.Copy) depth { return table })
 			if err != nil {
 				return err
 			}
-			if len(copies) == 0 {
+			if d.noteDamage(f, damage); damage != nil {
 				broken[f.Site] = true
-				d.suspect(f)
 			}
 		}
 	}
@@ -173,7 +172,7 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 // drop moves the store's base to the end of a volume.
 func (d *dropper) drop(r *volume.Record) error {
 	for _, site := range d.Reader.Sites {
-		if err := site.CheckLasting(d.loop.ctx); err != nil {
+		if err := errors.Join(d.checkKeeps(d.loop.ctx, site), site.Check(d.loop.ctx)); err != nil {
 			return err
 		}
 	}
@@ -195,17 +194,10 @@ func (d *dropper) drop(r *volume.Record) error {
 	if err != nil {
 		return err
 	}
-	// A node that starts with its mark behind its base waits for the archive. So the mark goes first, or else as soon as nothing is owed.
-	note := func() {
-		if !d.Store.OwesVolumes() {
-			d.noteVerified(d.loop.ctx, r.Number+1)
-		}
-	}
-	note()
+	d.saveMark(d.loop.ctx, r.Number+1) // first, since a node that starts with its mark behind its base owes its volumes
 	if err := d.Store.Drop(&store.Base{Volumes: r.Number + 1, Last: wire.Clone(last), State: wire.Marshal(state)}); err != nil {
 		return err
 	}
-	note()
 	maps.DeleteFunc(d.states, func(f cold.File, _ *fileState) bool { return f.Volume <= r.Number })
 	d.Log.Info("dropped volumes that the archive has", "volumes", r.Number+1, "height", r.LastHeight)
 	return nil

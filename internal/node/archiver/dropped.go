@@ -2,13 +2,13 @@ package archiver
 
 import (
 	"fmt"
-	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -24,6 +24,7 @@ const (
 type droppedSource struct {
 	firstOrdered
 	archiver *Archiver
+	reader   *cold.Reader // it waits for no archive that is away
 	loop     *loop
 	record   *volume.Record
 	kind     volume.Kind
@@ -37,7 +38,7 @@ type droppedSource struct {
 }
 
 func (a *Archiver) dropped(l *loop, r *volume.Record, k volume.Kind, mayFetch bool) *droppedSource {
-	return &droppedSource{firstOrdered: firstOrdered{a.Store}, archiver: a, loop: l, record: r, kind: k, mayFetch: mayFetch}
+	return &droppedSource{firstOrdered: firstOrdered{a.Store}, archiver: a, reader: a.Reader.Without(a.awaySites()), loop: l, record: r, kind: k, mayFetch: mayFetch}
 }
 
 func (s *droppedSource) fetchesBlocks() bool { return s.mayFetch && s.kind < 0 }
@@ -47,9 +48,9 @@ func (s *droppedSource) Block(height uint64) (_ *ledger.Block, err error) {
 		return nil, err
 	}
 	if !s.lost || !s.fetchesBlocks() {
-		read := s.archiver.Reader.Unsealed
+		read := s.reader.Unsealed
 		if s.kind == volume.Seals && s.mayFetch {
-			read = s.archiver.Reader.Block
+			read = s.reader.Block
 		}
 		s.block, err = read(s.loop.ctx, height)
 		if err == nil || !s.fetchesBlocks() {
@@ -111,7 +112,7 @@ func (s *droppedSource) Manifest(height uint64, id batch.ID) (*batch.Manifest, e
 	}
 	if !s.lost || !s.fetchesBlocks() {
 		first, _ := s.FirstOrdered(id) // without it the read fails
-		m, err := s.archiver.Reader.Manifest(s.loop.ctx, first, id)
+		m, err := s.reader.Manifest(s.loop.ctx, first, id)
 		if err == nil || !s.fetchesBlocks() {
 			return m, err
 		}
@@ -129,7 +130,7 @@ func (s *droppedSource) Manifest(height uint64, id batch.ID) (*batch.Manifest, e
 func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, error) {
 	a := s.archiver
 	if !s.lost {
-		columns, err := a.Reader.Columns(s.loop.ctx, height, id, int(s.kind))
+		columns, err := s.reader.Columns(s.loop.ctx, height, id, int(s.kind))
 		if err == nil || !s.mayFetch {
 			return columns, err
 		}
@@ -152,8 +153,13 @@ func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, err
 	if err == nil || s.loop.ctx.Err() != nil {
 		return columns, err
 	}
-	entries := s.block.Allotments()
-	if first := slices.IndexFunc(entries, func(e ledger.Allotment) bool { return e.Batch == id }); a.writtenOff(&entries[first]) {
+	if columns := a.rescued(s.record.Number, id); columns != nil {
+		return columns, nil
+	}
+	if columns, err := s.reader.Columns(s.loop.ctx, height, id, int(s.kind)); err == nil { // a copy that lacks one batch may be the last to have another
+		return columns, nil
+	}
+	if saved, unknown := a.savedBy(s.loop.ctx, id, m); unknown == nil && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
 		return nil, volume.ErrWaived
 	}
 	return nil, fmt.Errorf("batch %v of block %d: %w", id, height, err)
@@ -164,7 +170,7 @@ func (s *droppedSource) fetchBundles(height uint64) error {
 	var ids []batch.ID
 	var manifests []*batch.Manifest
 	for ; height <= s.record.LastHeight && len(ids) < batchesPerFetch; height++ {
-		b, err := s.archiver.Reader.Unsealed(s.loop.ctx, height)
+		b, err := s.reader.Unsealed(s.loop.ctx, height)
 		if err != nil {
 			return err
 		}

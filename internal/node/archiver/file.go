@@ -20,7 +20,7 @@ import (
 const (
 	// checksPerLook bounds the copies that one look reads, so that a flood of junk cannot keep a node from putting its own.
 	checksPerLook = 8
-	// maxUnreadable is how often a copy may fail to be read, while its name can be listed, before it counts as false.
+	// maxUnreadable is how often in a row a copy that is listed must fail to be read, over a whole wait, before another is put.
 	maxUnreadable = 3
 	// maxPutPause bounds the doubling pause between a node's puts of one file, in waits.
 	maxPutPause = 16
@@ -32,10 +32,13 @@ type fileState struct {
 	copies map[string]*copyState // by version, as last listed
 	own    string                // the version that this node put
 	remade digest.Hash           // the root of the file as this node last made it from checked parts, or zero
+	made   []byte                // that file, until an archive has taken it
 
 	listed   bool      // there is a copy that is not known to be false
 	verified time.Time // when a copy was last read back in full, after the wait
 	metFalse bool      // a copy was false, so new ones are read at once too
+	skim     bool      // its pages' hashes are check enough
+	mended   bool      // it was lost, and a new copy has been read once
 
 	nextLook time.Time // no listing before then would change anything
 
@@ -47,12 +50,16 @@ type fileState struct {
 }
 
 type copyState struct {
-	seen       time.Time
-	sound      bool // it was read in full
-	unreadable int
+	seen   time.Time
+	sound  bool // it was read in full
+	forged bool // or damaged
+
+	unreadable int       // reads in a row that have failed
+	failing    time.Time // since when
+	shunned    time.Time // until when it is passed over for that
 }
 
-func (c *copyState) isFalse() bool { return c.unreadable >= maxUnreadable }
+func (c *copyState) isFalse() bool { return c.forged || time.Now().Before(c.shunned) }
 
 // look lists a file's copies, and puts one if there is none and this node's turn has come.
 // With readBack it also verifies a copy that it has seen for so long.
@@ -81,6 +88,9 @@ func (a *Archiver) look(l *loop, f *fileState, readBack bool, wait time.Duration
 	}
 	if f.lacking.IsZero() {
 		f.lacking = time.Now()
+	}
+	if f.Volume < a.Store.Base().Volumes {
+		a.noteLoss(f.File)
 	}
 	if left := max(a.turn(f.File)-time.Since(f.lacking), time.Until(f.nextPut)); left > 0 {
 		f.nextLook = time.Now().Add(min(left, a.Wait/2))
@@ -119,22 +129,35 @@ func (f *fileState) candidates(copies []archive.Copy) (worthy []archive.Copy) {
 // readBack verifies a copy and notes the result. It fails only if that is still open.
 func (a *Archiver) readBack(l *loop, f *fileState, c archive.Copy) error {
 	state := f.copies[c.Version]
-	err := a.verify(l, f.File, c, f.remade)
+	how := values
+	if f.skim {
+		how = pages
+	}
+	err := a.verify(l, f.File, c, how, f.remade)
 	state.sound = err == nil
 	switch {
 	case err == nil:
+		state.unreadable = 0
+		return nil
+	case errors.Is(err, errReturned):
+		state.forged = true
 		return nil
 	case errors.Is(err, volume.ErrFalse):
 		f.Site.FalseCopies.Add(1)
-		state.unreadable = maxUnreadable
+		state.forged = true
 	case errors.Is(err, cold.ErrUnreachable):
-		state.unreadable++
+		if state.unreadable++; state.unreadable == 1 {
+			state.failing = time.Now()
+		}
+		if state.unreadable >= maxUnreadable && time.Since(state.failing) >= a.Wait {
+			state.shunned = time.Now().Add(maxPutPause * a.Wait)
+		}
 	}
 	if !state.isFalse() {
 		return err
 	}
 	f.metFalse = true
-	a.warn(l.ctx, "an archive has a false copy of a file", fmt.Errorf("%v: %s, version %s: %w", f.Site, c.Name, c.Version, err))
+	a.warn(l.ctx, "an archive has a false or unreadable copy of a file", fmt.Errorf("%v: %s, version %s: %w", f.Site, c.Name, c.Version, err))
 	return nil
 }
 
@@ -173,7 +196,7 @@ func (a *Archiver) put(l *loop, f *fileState) error {
 	r := a.catalogue.At(f.Volume)
 	size, write, err := a.prepare(l, r, f)
 	if err != nil {
-		return err
+		return sourceError{err}
 	}
 	c, err := f.Site.Store(l.ctx, r, f.Kind, size, write)
 	if err != nil {
@@ -181,7 +204,7 @@ func (a *Archiver) put(l *loop, f *fileState) error {
 	}
 	// An archive that takes files and does not keep them is sent ever fewer.
 	f.own, f.nextPut = c.Version, time.Now().Add(a.Wait*time.Duration(min(1<<min(f.puts, 8), maxPutPause)))
-	f.puts++
+	f.puts, f.made = f.puts+1, nil
 	if f.copies != nil {
 		f.copies[c.Version] = &copyState{seen: time.Now()}
 	}
@@ -192,9 +215,14 @@ func (a *Archiver) put(l *loop, f *fileState) error {
 func (a *Archiver) prepare(l *loop, r *volume.Record, f *fileState) (size int64, write func(io.Writer) error, err error) {
 	previous := a.catalogue.Before(r)
 	if r.Number < a.Store.Base().Volumes { // its parts come over the network, and so only once
-		var file bytes.Buffer
-		f.remade, err = volume.Write(&file, a.dropped(l, r, f.Kind, true), previous, r, f.Kind)
-		return int64(file.Len()), func(to io.Writer) error { _, err := file.WriteTo(to); return err }, err
+		if f.made == nil {
+			var file bytes.Buffer
+			if f.remade, err = volume.Write(&file, a.dropped(l, r, f.Kind, true), previous, r, f.Kind); err != nil {
+				return 0, nil, err
+			}
+			f.made = file.Bytes()
+		}
+		return int64(len(f.made)), func(to io.Writer) error { _, err := to.Write(f.made); return err }, nil
 	}
 	// The history is read twice, so that a file takes neither memory nor room on a disk that may be nearly full.
 	src := a.local(l)

@@ -55,7 +55,7 @@ func TestANewArchiveCountsAsFilledOnlyOnceItIs(t *testing.T) {
 		time.Sleep(settle)
 		m.stop()
 		r.peersAway.Store(true)
-		filled := func() bool { return m.lost.Load() == 0 && m.unlisted.Load() == 0 }
+		filled := func() bool { return m.count().lost == 0 && m.count().unlisted == 0 }
 
 		second.set(down) // as with a wrong key
 		m = r.open(mem, 0, first, second).run()

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -25,8 +26,7 @@ func (a *Archiver) Register(registry prometheus.Registerer) {
 	gauge("dropped_volumes", "Volumes that have left the node's disk.", func() int64 { return int64(a.Store.Base().Volumes) })
 	gauge("backlog_volumes", "Volumes that are complete, and not yet in every archive.", a.backlog)
 	gauge("overdue_volumes", "Volumes that are due to leave the disk, and have not been read back.", a.overdue.Load)
-	gauge("lost_volumes", "Dropped volumes of which an archive lacks a file that this node answers for.", a.lost.Load)
-	gauge("unlisted_volumes", "Dropped volumes that the node has yet to look for in every archive, after a loss or a start with two.", a.unlisted.Load)
+	registry.MustRegister(stockGauges{a})
 	gauge("fewest_seats", "The fewest seats that could show their column of a dropped volume, in this dealer's samples.", a.fewestSeats.Load)
 	gauge("seats_needed", "The seats that it takes to rebuild a trade.", func() int64 { return int64(a.Genesis.Size().Threshold()) })
 	for i, site := range a.Reader.Sites {
@@ -41,6 +41,26 @@ func (a *Archiver) Register(registry prometheus.Registerer) {
 			func() float64 { return float64(site.Failures.Load()) })
 		with.NewCounterFunc(prometheus.CounterOpts(opts("false_copies_total", "Times that a copy in an archive was found damaged or forged.", labels)),
 			func() float64 { return float64(site.FalseCopies.Load()) })
+	}
+}
+
+// stockGauges are read at one moment, or a volume could pass from one to another between two readings, and be in neither.
+type stockGauges struct{ *Archiver }
+
+var (
+	lostGauge     = prometheus.NewDesc("sealed_archive_lost_volumes", "Dropped volumes of which an archive lacks a file that this node answers for.", nil, nil)
+	unlistedGauge = prometheus.NewDesc("sealed_archive_unlisted_volumes", "Dropped volumes that are not known to be lost, and that some archive has yet to prove that it holds.", nil, nil)
+	unprovenGauge = prometheus.NewDesc("sealed_archive_unproven_volumes", "Dropped volumes that an archive has lost, or has yet to prove that it holds.", []string{"archive"}, nil)
+)
+
+func (g stockGauges) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(g, to) }
+
+func (g stockGauges) Collect(to chan<- prometheus.Metric) {
+	c := g.count()
+	to <- prometheus.MustNewConstMetric(lostGauge, prometheus.GaugeValue, float64(c.lost))
+	to <- prometheus.MustNewConstMetric(unlistedGauge, prometheus.GaugeValue, float64(c.unlisted))
+	for i, volumes := range c.unproven {
+		to <- prometheus.MustNewConstMetric(unprovenGauge, prometheus.GaugeValue, float64(volumes), strconv.Itoa(i+1))
 	}
 }
 
@@ -83,18 +103,12 @@ func (a *Archiver) sample(ctx context.Context, r *volume.Record) (seats int, ok 
 		return 0, false
 	}
 	position := r.FirstPosition + rand.Uint64N(r.Trades())
-	height, err := a.Reader.HeightOf(ctx, position)
+	entry, err := a.entryAt(ctx, position)
 	if err != nil {
 		return 0, false // this node's own archive has its alerts
 	}
-	b, err := a.Reader.Unsealed(ctx, height)
-	if err != nil {
-		return 0, false
-	}
-	at, _, _ := b.Place(position)
-	entry := b.Allotments()[at]
 	m, err := a.Reader.Manifest(ctx, a.Store.FirstOrdered(entry.Batch), entry.Batch)
-	if err != nil || a.writtenOff(&entry) {
+	if err != nil || a.Host.State().WrittenOff.Covers(ledger.Span{First: position, Last: position}) {
 		return 0, false
 	}
 	return a.Host.CountHolders(ctx, entry.Batch, m)

@@ -127,3 +127,19 @@ func TestOneSiblingReplacesADecayedFileInAFolder(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		b.set(full)
+		b.with(func() { clear(b.copies) })
+		time.Sleep(20 * DefaultWait)
+		if searches := r.searches.Load(); searches > 2 {
+			t.Errorf("%d searches for files that had nowhere to go", searches)
+		}
+		b.set("")
+		time.Sleep(2 * DefaultWait)
+		m.wantWhole()
+	})
+}

@@ -43,12 +43,18 @@ type rig struct {
 	state      *ledger.State
 	resealed   map[uint64]*ledger.Block // with another quorum's seal, as the second node of each pool has them
 	peersAway  atomic.Bool
-	searches   atomic.Int64 // for blocks and columns
-	searchTime atomic.Int64 // that each takes
+	blackout   atomic.Bool              // no node has caught up
+	withheld   atomic.Pointer[batch.ID] // no other node has it
+	searches   atomic.Int64             // for blocks and columns
+	searchTime atomic.Int64             // that each takes
 }
 
-func newRig(t *testing.T) *rig {
+// newRig calls each prelude before the first of its own blocks.
+func newRig(t *testing.T, preludes ...func(*rig)) *rig {
 	r := &rig{Ledger: ledgertest.New(t, 4), t: t, resealed: make(map[uint64]*ledger.Block)}
+	for _, prelude := range preludes {
+		prelude(r)
+	}
 	for range 4 {
 		for range 4 {
 			offer := r.Offer(nil, r.Draft(), r.Draft())
@@ -73,10 +79,12 @@ func newRig(t *testing.T) *rig {
 // A member is a node's history and its archiver.
 type member struct {
 	*Archiver
-	rig  *rig
-	seat int
-	stop func()
-	mark atomic.Pointer[watermark.Verified]
+	rig    *rig
+	fsys   disk.FS
+	number int
+	seat   int
+	stop   func()
+	mark   atomic.Pointer[watermark.Verified]
 }
 
 // fill gives a new store the whole history, as node i has it.
@@ -102,15 +110,29 @@ func (r *rig) fill(fsys disk.FS, i int) {
 }
 
 func (r *rig) open(fsys disk.FS, i int, archives ...archive.Archive) *member {
+	return r.openMarked(fsys, i, watermark.Verified{}, archives...)
+}
+
+// restart stops a node, and starts it on its disk and its mark.
+func (m *member) restart(archives ...archive.Archive) *member {
+	m.stop()
+	next := m.rig.openMarked(m.fsys, m.number, m.Verified(), archives...)
+	DoubtVolumes(next.Store, next.Reader, next.Verified(), next.seat)
+	return next.run()
+}
+
+func (r *rig) openMarked(fsys disk.FS, i int, mark watermark.Verified, archives ...archive.Archive) *member {
 	reader := cold.NewReader(r.Genesis, volume.ReadCatalogue(fsys, "/history"), archives...)
 	s, err := store.OpenWith(fsys, "/history", store.Options{SegmentBytes: 16 << 10, Recall: func(number uint64) (*volume.Index, []*ledger.Block, error) {
 		return reader.Recall(r.t.Context(), number)
 	}})
 	ok(r.t, err)
-	m := &member{rig: r, seat: i % 4}
+	m := &member{rig: r, fsys: fsys, number: i, seat: i % 4}
+	m.mark.Store(&mark)
 	m.Archiver = New(Config{
 		Options: Options{Archives: archives, VolumeTrades: volumeTrades, HotVolumes: 1},
 		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Marks: m, Pacer: pacer.New(), Log: slog.New(slog.DiscardHandler),
+		ScrubEvery: 24 * time.Hour,
 	})
 	m.stop = func() { s.Close() }
 	r.t.Cleanup(func() { m.stop() })
@@ -121,11 +143,11 @@ func (m *member) run() *member {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { m.Run(ctx) })
-	m.stop = func() {
+	m.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
 		m.Store.Close()
-	}
+	})
 	return m
 }
 
@@ -147,6 +169,8 @@ func (r *rig) search() error {
 }
 
 func (m *member) Stocked() {}
+
+func (m *member) CaughtUp() bool { return !m.rig.blackout.Load() }
 
 func (m *member) Verified() watermark.Verified {
 	return *cmp.Or(m.mark.Load(), new(watermark.Verified))
@@ -178,6 +202,9 @@ func (m *member) FetchColumns(_ context.Context, id batch.ID, _ *batch.Manifest)
 	if err := m.rig.search(); err != nil {
 		return nil, err
 	}
+	if withheld := m.rig.withheld.Load(); withheld != nil && *withheld == id {
+		return nil, errPeersAway
+	}
 	return []batch.Column{m.rig.Column(id, m.seat)}, nil
 }
 
@@ -189,6 +216,9 @@ func (m *member) FetchBundles(_ context.Context, ids []batch.ID, _ []*batch.Mani
 	columns := make(map[batch.ID][]batch.Column)
 	for _, id := range ids[1:] {
 		columns[id] = []batch.Column{m.rig.Column(id, m.seat)}
+	}
+	if withheld := m.rig.withheld.Load(); withheld != nil {
+		delete(columns, *withheld)
 	}
 	return columns
 }

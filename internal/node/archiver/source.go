@@ -75,9 +75,3 @@ func (a *Archiver) committee(ctx context.Context, epoch uint64) (*committee.Comm
 	}
 	return b.Body.Next, nil
 }
-
-// writtenOff reports whether the authority has given up every trade that an entry counts.
-func (a *Archiver) writtenOff(entry *ledger.Allotment) bool {
-	count := uint64(entry.Counted.Len())
-	return count == 0 || a.Host.State().WrittenOff.Covers(ledger.Span{First: entry.First, Last: entry.First + count - 1})
-}

@@ -8,27 +8,72 @@ import (
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
-// A sourceError is a failure to read the history against which a copy is checked. It says nothing about the copy.
+// A sourceError is a failure to get the history from which a copy is made, or against which it is checked. It says nothing about the copy.
 type sourceError struct{ cause error }
 
 func (e sourceError) Error() string { return e.cause.Error() }
 
-// verify reads a whole copy, and checks that every read of it would succeed. It fails with volume.ErrFalse if not.
-// If the copy has a root that is known to be true, its hashes are enough.
-func (a *Archiver) verify(l *loop, f cold.File, c archive.Copy, trueRoots ...digest.Hash) error {
+// A depth is how far a check of a copy goes. Each includes those before it.
+type depth int
+
+const (
+	listing depth = iota // it has a name, which can show a loss but proves nothing
+	table                // it is all there, by its table and its size
+	pages                // each has its hash
+	values               // every read of it would succeed
+	waivers              // what it leaves out is still not to be had
+)
+
+var errNoCopy = fmt.Errorf("there is no copy: %w", volume.ErrFalse)
+
+// check looks for a good copy of a file, and returns the size of those that it read. The damage is nil if it found
+// one, and volume.ErrFalse if it has shown that there is none. An error means that the archive did not answer.
+func (a *Archiver) check(l *loop, f cold.File, how func(archive.Copy) depth) (bytes int, damage, err error) {
+	copies, err := f.Site.Copies(l.ctx, a.catalogue.At(f.Volume), f.Kind)
+	if err != nil {
+		return 0, nil, err
+	}
+	damage = errNoCopy
+	for _, c := range copies[:min(len(copies), checksPerLook)] {
+		depth := how(c)
+		if depth == listing {
+			return 0, nil, nil
+		} else if depth > table {
+			bytes += int(c.Size)
+		}
+		err := a.verify(l, f, c, depth)
+		if err == nil || l.ctx.Err() != nil {
+			return bytes, nil, err
+		}
+		if errors.Is(damage, volume.ErrFalse) {
+			damage = err
+		}
+	}
+	if len(copies) > checksPerLook {
+		damage = errCrowded
+	}
+	return bytes, damage, nil
+}
+
+// errCrowded leaves a file to the mender, which remembers the copies that it has tried.
+var errCrowded = errors.New("it has more false copies than one check reads")
+
+// verify checks a copy, and fails with volume.ErrFalse if it is not the file's. If it has a root that is known to be true, its hashes are enough.
+func (a *Archiver) verify(l *loop, f cold.File, c archive.Copy, how depth, trueRoots ...digest.Hash) error {
 	r := a.catalogue.At(f.Volume)
 	file, err := f.Site.Open(l.ctx, r, f.Kind, c)
-	if err != nil {
+	if err != nil || how == table {
 		return err
 	}
-	v := verifier{Archiver: a, loop: l, cursor: file.Cursor(), seat: int(f.Kind)}
-	if f.Kind == volume.Common || slices.Contains(trueRoots, file.Root) {
+	v := verifier{Archiver: a, loop: l, cursor: file.Cursor(), number: f.Volume, seat: int(f.Kind)}
+	if how == pages || f.Kind == volume.Common || slices.Contains(trueRoots, file.Root) {
 		for page := 0; page < file.Pages() && err == nil; page++ {
 			_, err = v.cursor.Page(l.ctx, page)
 			err = errors.Join(err, l.pace())
@@ -54,6 +99,9 @@ func (a *Archiver) verify(l *loop, f cold.File, c archive.Copy, trueRoots ...dig
 			return err
 		}
 	}
+	if how == waivers {
+		return v.seekOmissions()
+	}
 	return nil
 }
 
@@ -62,9 +110,12 @@ type verifier struct {
 	*Archiver
 	loop   *loop
 	cursor *volume.Cursor
+	number uint64
 	seat   int
 	src    volume.Source
 	local  bool // src has seals and columns
+
+	omitted []omission
 }
 
 func (v *verifier) checkSeal(b *ledger.Block) error {
@@ -96,23 +147,38 @@ func (v *verifier) checkBatch(entry *ledger.Allotment) error {
 	if err != nil {
 		return err
 	}
-	waived := !v.local && v.writtenOff(entry)
 	if v.local {
 		own, err := v.src.Columns(entry.Height, entry.Batch)
-		waived = errors.Is(err, volume.ErrWaived)
-		if err == nil && bytes.Equal(value, volume.EncodeColumns(own)) {
+		if value == nil && errors.Is(err, volume.ErrWaived) || err == nil && bytes.Equal(value, volume.EncodeColumns(own)) {
 			return nil
+		} else if value == nil {
+			return errLacks(entry.Batch)
 		}
-	}
-	if value == nil && waived {
-		return nil
-	} else if value == nil {
-		return fmt.Errorf("it lacks batch %v: %w", entry.Batch, volume.ErrFalse)
 	}
 	m, err := v.src.Manifest(entry.Height, entry.Batch)
 	if err != nil {
 		return sourceError{err}
 	}
+	if value == nil {
+		return v.checkOmission(entry, m)
+	}
 	_, err = volume.CheckColumns(v.Genesis.ID(), m, v.seat, value)
 	return err
+}
+
+func errLacks(id batch.ID) error { return fmt.Errorf("it lacks batch %v: %w", id, volume.ErrFalse) }
+
+// checkOmission fails unless a dropped file may leave a batch out.
+func (v *verifier) checkOmission(entry *ledger.Allotment, m *batch.Manifest) error {
+	switch saved, err := v.savedBy(v.loop.ctx, entry.Batch, m); {
+	case err != nil:
+		return sourceError{err}
+	case !v.Host.State().WrittenOff.Covers(saved...):
+		return errLacks(entry.Batch)
+	case v.rescued(v.number, entry.Batch) != nil:
+		return errReturned
+	case len(saved) > 0:
+		v.omitted = append(v.omitted, omission{entry.Height, entry.Batch})
+	}
+	return nil
 }

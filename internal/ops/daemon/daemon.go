@@ -77,11 +77,14 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	go outliveHangups(watching, o.reload, p.log)
 	ready := func(ctx context.Context) error { return p.nodeReady(ctx, listing) }
 	return p.run(ctx, ready, func() error {
+		if err := c.FollowArchives(p.log); err != nil {
+			return err
+		}
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
 			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
-			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second},
+			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second, KeyMayDelete: c.ArchiveKeyMayDelete},
 			FullReplay: c.FullReplay,
 			Scrub:      scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -38,6 +39,7 @@ func (a Archiving) settings(operator string) (config.Archive, error) {
 	}
 	place, err := places.Within(a.Archive, operator)
 	settings.Archives, settings.DropWaitSeconds = []string{place}, dropWaitSeconds
+	settings.ArchiveKeyMayDelete = strings.HasPrefix(place, s3.Scheme) // a trial's nodes have the key that makes the bucket
 	return settings, err
 }
 

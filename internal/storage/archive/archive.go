@@ -6,6 +6,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 )
 
@@ -21,9 +22,18 @@ type Archive interface {
 	Read(ctx context.Context, c Copy, buf []byte, offset int64) error
 	// Bytes returns the size of all copies whose names begin with a prefix, which ends in a slash.
 	Bytes(ctx context.Context, prefix string) (int64, error)
-	// String names the archive in logs, without any secret.
+	// String names the archive in logs and in a node's mark, without any secret. Another archive has another name.
 	String() string
 }
+
+// A Keeper is an Archive that can tell whether it is set up to keep what it is given.
+type Keeper interface {
+	// CheckKeeps fails with ErrUnsafe if it is not.
+	CheckKeeps(ctx context.Context) error
+}
+
+// ErrUnsafe means that an archive works, but that no history may depend on it until its operator has acted.
+var ErrUnsafe = errors.New("until then nothing counts as kept there")
 
 // A Copy is one version of a file.
 type Copy struct {

@@ -46,11 +46,11 @@ func CreateFolder(fsys disk.FS, dir string) (*Folder, error) {
 	return NewFolder(fsys, dir), disk.WriteAnew(fsys, fsys.PathJoin(dir, labelFile), nil)
 }
 
-// CheckLabel fails unless the folder has its operator's label.
-func (f *Folder) CheckLabel(ctx context.Context) error {
+// CheckKeeps implements Keeper. It fails unless the folder has its operator's label.
+func (f *Folder) CheckKeeps(ctx context.Context) error {
 	_, err := await(ctx, f, func() (fs.FileInfo, error) { return f.fs.Stat(f.path(labelFile)) })
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is missing; mount the archive, or if this folder is the archive, create that file", f.path(labelFile))
+		return fmt.Errorf("%s is missing; mount the archive, or if this folder is the archive, create that file: %w", f.path(labelFile), ErrUnsafe)
 	}
 	return err
 }

@@ -87,6 +87,18 @@ func NewReader(g *genesis.Genesis, catalogue *volume.Catalogue, archives ...arch
 	return r
 }
 
+// Without returns a Reader that passes over some archives, and shares r's caches.
+func (r *Reader) Without(away map[*Site]bool) *Reader {
+	sites := slices.DeleteFunc(slices.Clone(r.Sites), func(s *Site) bool { return away[s] })
+	if len(sites) == len(r.Sites) || len(sites) == 0 {
+		return r
+	}
+	return &Reader{
+		Catalogue: r.Catalogue, Sites: sites, ledger: r.ledger, founders: r.founders, doubts: make(map[File]bool),
+		files: r.files, pages: r.pages, committees: r.committees, places: r.places,
+	}
+}
+
 // TakeDoubts returns the files of which reads have found no good copy since the last call.
 func (r *Reader) TakeDoubts() map[File]bool {
 	r.mu.Lock()

@@ -58,12 +58,12 @@ func (s *Site) Check(ctx context.Context) error {
 	return s.request(ctx, requestTimeout, s.Archive.Check)
 }
 
-// CheckLasting is Check, and also fails for a folder that may be a bare mount point.
-func (s *Site) CheckLasting(ctx context.Context) error {
-	if folder, ok := s.Archive.(*archive.Folder); ok {
-		return s.request(ctx, requestTimeout, folder.CheckLabel)
+// CheckKeeps implements [archive.Keeper].
+func (s *Site) CheckKeeps(ctx context.Context) error {
+	if keeper, ok := s.Archive.(archive.Keeper); ok {
+		return s.request(ctx, requestTimeout, keeper.CheckKeeps)
 	}
-	return s.Check(ctx)
+	return nil
 }
 
 // Copies lists those of a volume's file that may be true. The largest come first, and

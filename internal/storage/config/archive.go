@@ -2,7 +2,12 @@ package config
 
 import (
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"strings"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // Archive holds a node's settings for moving old history off its disk.
@@ -14,6 +19,10 @@ type Archive struct {
 	VolumeTrades    int    `toml:"volume_trades,omitempty" comment:"The trades in a volume. Give every node of the ledger the same. The default is 1048576. Optional."`
 	HotVolumes      int    `toml:"hot_volumes,omitempty" comment:"The latest volumes that stay on the disk, beside those of this epoch and the last. The default is 32. Optional."`
 	DropWaitSeconds uint32 `toml:"drop_wait_seconds,omitempty" comment:"How long an archive must have had a volume before the node reads it back and drops it. The default is 300. Optional."`
+
+	// ArchiveKeyMayDelete lets a trial use a store's one key. It is off because one bad node could then destroy its operator's
+	// old columns. Turn it on for a bucket that keeps every version by other means, such as Object Lock. See journal/proof-of-archives.md.
+	ArchiveKeyMayDelete bool `toml:"archive_key_may_delete,omitempty" comment:"Whether the node relies on a bucket although its key is allowed to delete there. Optional."`
 
 	// FullReplay has an empty node check every block since genesis, and believe no dealer. It is off because five quiet
 	// years take nine days of a core, by arithmetic. Turn it on for an auditor's node. See journal/archive.md.
@@ -43,11 +52,11 @@ func (a *Archive) Check() error {
 	return nil
 }
 
-// resolve makes the folders count from base, and checks the settings of a node whose data is in dir.
+// resolve makes the folders count from base, and checks the settings of a node whose data is in dir. It touches no archive.
 func (a *Archive) resolve(base, dir string) error {
 	for i := range a.Archives {
 		place := &a.Archives[i]
-		if strings.Contains(*place, "://") {
+		if isBucket(*place) {
 			continue
 		}
 		if *place == "" {
@@ -56,9 +65,41 @@ func (a *Archive) resolve(base, dir string) error {
 		if err := Locate("archives", place, base); err != nil {
 			return err
 		}
-		if inside(dir, *place) {
-			return fmt.Errorf("archives: %s lies inside dir, so emptying that would destroy the archive; name a folder elsewhere", *place)
+		if rest, err := filepath.Rel(absolute(dir), absolute(*place)); err == nil && filepath.IsLocal(rest) {
+			return errInsideDir(*place)
 		}
 	}
 	return a.Check()
 }
+
+func errInsideDir(place string) error {
+	return fmt.Errorf("archives: %s lies inside dir, so emptying that would destroy the archive; name a folder elsewhere", place)
+}
+
+// linkTimeout is how long a start waits to learn where an archive's path leads.
+const linkTimeout = time.Second
+
+// FollowArchives fails if a link leads an archive into the data folder. It is apart from LoadNode because it touches the
+// archives' mounts, which may hang. One that does is not on the data folder's disk, and the node must start without it.
+func (n *Node) FollowArchives(log *slog.Logger) error { return n.followArchives(log, inside) }
+
+func (n *Node) followArchives(log *slog.Logger, inside func(dir, path string) bool) error {
+	for _, place := range n.Archives {
+		if isBucket(place) {
+			continue
+		}
+		answer := make(chan bool, 1)
+		go func() { answer <- inside(n.Dir, place) }()
+		select {
+		case within := <-answer:
+			if within {
+				return code.BadConfig.Errorf("%v", errInsideDir(place))
+			}
+		case <-time.After(linkTimeout):
+			log.Warn("an archive's folder does not answer, so this node starts without waiting for it", "archive", place)
+		}
+	}
+	return nil
+}
+
+func isBucket(place string) bool { return strings.Contains(place, "://") }

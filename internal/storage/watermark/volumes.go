@@ -10,20 +10,49 @@ import (
 // of its own. If the file is lost or old, the node only reads more.
 const volumesSuffix = ".volumes"
 
-// Verified is how far a node has read its archive's volumes back.
+// The bounds of a [Verified].
+const (
+	MaxArchives = 4
+	MaxDoubted  = 1 << 10
+)
+
+// Verified is how far a node has read its seat's volumes back from each archive.
 type Verified struct {
-	Seat    int
+	Seat     int
+	Archives []ReadBack
+}
+
+// A ReadBack is how far one archive has been read.
+type ReadBack struct {
+	Archive string // empty in a file of version 1, which did not say
 	Volumes uint64
 	Last    digest.Hash // of the last one's record
+	Doubted []uint64    // volumes that have been found wanting since
 }
 
 // Code implements wire.Value.
 func (v *Verified) Code(c *wire.Codec) {
-	const maxSeat = 1 << 16
-	c.Version(1)
+	const maxSeat, maxName = 1 << 16, 1 << 16
+	version := uint8(2)
+	c.U8(&version)
 	c.Int(&v.Seat, maxSeat)
-	c.U64(&v.Volumes)
-	v.Last.Code(c)
+	progress := func(r *ReadBack) {
+		c.U64(&r.Volumes)
+		r.Last.Code(c)
+	}
+	switch version {
+	case 1:
+		v.Archives = make([]ReadBack, 1)
+		progress(&v.Archives[0])
+	case 2:
+		wire.Each(c, &v.Archives, MaxArchives, func(r *ReadBack) {
+			c.String(&r.Archive, maxName)
+			progress(r)
+			wire.Each(c, &r.Doubted, MaxDoubted, c.U64)
+		})
+	default:
+		c.Fail("version %d", version)
+	}
 }
 
 // Verified returns what SetVerified was last given, or the zero value.

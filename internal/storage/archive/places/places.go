@@ -18,6 +18,7 @@ func Open(places ...string) (archives []archive.Archive, err error) {
 		var a archive.Archive
 		switch scheme, _, isURL := strings.Cut(place, "://"); {
 		case !isURL:
+			place, err = filepath.Abs(place) // its name must not depend on where the node was started
 			a = archive.NewFolder(disk.OS, place)
 		case strings.HasPrefix(place, s3.Scheme):
 			a, err = s3.Open(place)

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io"
 	"os/exec"
 	"strings"
@@ -91,6 +92,31 @@ func TestANodesKeyDestroysNothing(t *testing.T) {
 	if err := b.Check(ctx); err == nil || !strings.Contains(err.Error(), "versioning") {
 		t.Errorf("a bucket without versioning passed with the error %v", err)
 	}
+}
+
+func TestAStrayKeyHidesNoCopy(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	b := server.Open("north")
+	c := put(t, b, "l/1.common", []byte("the true file"))
+	for _, stray := range []string{"\x01", "!", "0\x01", "0!", "00", "0 /0", "\x02/0"} {
+		_, err := server.Nodes.PutObject(t.Context(), s3test.Bucket, "north/l/1.common/"+stray, strings.NewReader("x"), 1, minio.PutObjectOptions{})
+		ok(t, err)
+		wantCopy(t, b, c, []byte("the true file"))
+	}
+}
+
+func TestABucketKeepsOnlyIfItsKeyCannotDelete(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	ok(t, server.Open("north").CheckKeeps(t.Context()))
+	b, err := s3.Open(server.OwnerURL("north"))
+	ok(t, err)
+	c := put(t, b, "l/1.common", []byte("the true file"))
+	if err := b.CheckKeeps(t.Context()); !errors.Is(err, archive.ErrUnsafe) {
+		t.Errorf("with the owner's key the check gives %v", err)
+	}
+	wantCopy(t, b, c, []byte("the true file"))
 }
 
 func TestABadURLNamesItsFault(t *testing.T) {

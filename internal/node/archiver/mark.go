@@ -1,0 +1,117 @@
+package archiver
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/store"
+	"tidewater.example/sealed/internal/storage/watermark"
+)
+
+// Marks keep how far the node has read each archive back, outside its data folder.
+type Marks interface {
+	Verified() watermark.Verified
+	SetVerified(watermark.Verified) error
+}
+
+// DoubtVolumes has a node owe its dropped volumes, unless it has read them all back from one of its present archives. Its
+// history may be a copy of a pool mate's, or its config may name another archive. The seat is negative if the ledger gives it none.
+func DoubtVolumes(s *store.Store, reader *cold.Reader, mark watermark.Verified, seat int) {
+	volumes := readBack(mark, reader, "", seat).Volumes
+	for _, site := range reader.Sites {
+		volumes = max(volumes, readBack(mark, reader, site.String(), seat).Volumes)
+	}
+	if volumes < s.Base().Volumes {
+		s.OweVolumes()
+	}
+}
+
+// readBack returns what a mark says of an archive, if that is about this seat and these volumes.
+func readBack(mark watermark.Verified, reader *cold.Reader, archive string, seat int) watermark.ReadBack {
+	for _, r := range mark.Archives {
+		if last := reader.Catalogue.At(r.Volumes - 1); r.Archive == archive && last != nil && last.Hash() == r.Last && (seat < 0 || seat == mark.Seat) {
+			return r
+		}
+	}
+	return watermark.ReadBack{}
+}
+
+// recall returns what earlier runs found out about an archive.
+func (a *Archiver) recall(site *cold.Site) *stock {
+	seat, listed := a.seat()
+	if !listed {
+		seat = -1
+	}
+	r := readBack(a.mark, a.Reader, site.String(), seat)
+	if r.Volumes == 0 && len(a.Reader.Sites) == 1 { // the survey still opens every file
+		r = readBack(a.mark, a.Reader, "", seat)
+	}
+	s := &stock{site: site, flaws: make(map[cold.File]flaw), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}
+	for _, number := range r.Doubted {
+		for _, f := range filesAt(site, number, a.mark.Seat) {
+			if number < a.droppedBefore {
+				s.flaws[f] = doubtful
+			}
+		}
+	}
+	return s
+}
+
+// saveMark brings the mark up to date, for a node that has dropped so many volumes, or has read them back to do so.
+func (a *Archiver) saveMark(ctx context.Context, dropped uint64) {
+	a.marking.Lock()
+	defer a.marking.Unlock()
+	seat, listed := a.seat()
+	if !listed {
+		return
+	}
+	mark := watermark.Verified{Seat: seat}
+	var furthest uint64
+	for _, s := range a.stocks {
+		if r := a.advanceMark(s, dropped); r.Volumes > 0 {
+			mark.Archives, furthest = append(mark.Archives, r), max(furthest, r.Volumes)
+		}
+	}
+	for _, old := range a.mark.Archives { // so that a wrong entry in the config costs nothing once it is put right
+		superseded := slices.ContainsFunc(mark.Archives, func(r watermark.ReadBack) bool { return r.Archive == old.Archive }) ||
+			old.Archive == "" && furthest >= old.Volumes
+		if !superseded && a.mark.Seat == seat && len(mark.Archives) < watermark.MaxArchives {
+			mark.Archives = append(mark.Archives, old)
+		}
+	}
+	if len(mark.Archives) == 0 || bytes.Equal(wire.Marshal(&mark), wire.Marshal(&a.mark)) {
+		return
+	}
+	if err := a.Marks.SetVerified(mark); err != nil {
+		a.warn(ctx, "could not note how far the archive is verified", err)
+		return
+	}
+	a.mark = mark
+}
+
+// advanceMark returns an archive's part of the mark, which passes no volume that has not been read from there.
+func (a *Archiver) advanceMark(s *stock, dropped uint64) watermark.ReadBack {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	reach := s.read
+	if reach >= a.droppedBefore { // a drop reads its volumes back from every archive
+		reach = dropped
+	}
+	var doubted []uint64
+	for f, found := range s.flaws {
+		if doubted = append(doubted, f.Volume); found > fresh && f.Volume >= s.marked && !a.givenUp(s, f.Volume) {
+			reach = min(reach, f.Volume)
+		}
+	}
+	if s.marked = max(s.marked, reach); s.marked == 0 {
+		return watermark.ReadBack{}
+	}
+	slices.Sort(doubted)
+	doubted = slices.Compact(doubted)
+	return watermark.ReadBack{
+		Archive: s.site.String(), Volumes: s.marked, Last: a.catalogue.At(s.marked - 1).Hash(), Doubted: doubted[:min(len(doubted), watermark.MaxDoubted)],
+	}
+}

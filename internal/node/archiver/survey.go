@@ -1,0 +1,191 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/volume"
+)
+
+// A survey checks every dropped file in one archive: at each start, after an outage, and at any sign of a loss.
+// It reads in full what the node has never read from that archive, and the latest files, which a store loses
+// first. Of the rest it reads the table, which a file that was emptied or cut short lacks. Decay within those is the scrub's to find.
+
+const (
+	// surveyAtOnce is how many volumes are checked at once.
+	surveyAtOnce = 16
+	// surveyStep is how many volumes lie between two notes of the progress.
+	surveyStep = 256
+	// latestBytes is how much of what it has read before a survey reads again.
+	latestBytes = 64 << 20
+	// surveyBurst is how many surveys may follow each other at once. After that there is one in two waits, however often an archive fails.
+	surveyBurst = 3
+
+	// Between surveys one volume is tried by chance at least this often, and must answer within probeTimeout.
+	maxProbePause, probeTimeout = 10 * time.Second, 10 * time.Second
+)
+
+// A surveyor is the state of the loop that watches one archive. Each has its own, so one that is dead holds up no other.
+type surveyor struct {
+	*Archiver
+	ctx     context.Context
+	site    *cold.Site
+	surveys *rate.Limiter
+
+	left   []uint64     // the volumes that the survey has yet to check, in order
+	unread uint64       // those from this one up to droppedBefore are to be read in full
+	spare  atomic.Int64 // what is left of latestBytes
+}
+
+func (a *Archiver) watchArchive(ctx context.Context, site *cold.Site) {
+	w := &surveyor{Archiver: a, ctx: ctx, site: site, surveys: rate.NewLimiter(rate.Every(2*a.Wait), surveyBurst)}
+	w.begin()
+	for loop := a.newLoop(ctx); ctx.Err() == nil; {
+		pause := min(a.Wait/2, maxProbePause)
+		seat, listed := a.seat()
+		if !listed { // the decree that adds this node may come after its snapshot
+			pause = min(pause, time.Second)
+		} else if a.Store.Base().Volumes > 0 && w.step(seat) {
+			continue
+		}
+		loop.sleep(pause)
+	}
+}
+
+// begin lays out a survey: back from the last volume that was read before, and then onward, as the mark must advance.
+func (w *surveyor) begin() {
+	dropped := w.Store.Base().Volumes
+	w.spare.Store(latestBytes)
+	w.change(w.site, func(s *stock) {
+		if w.unread = s.read; s.read >= w.droppedBefore {
+			w.unread = dropped
+		}
+		s.unchecked, s.stale = dropped, false
+	})
+	w.left = make([]uint64, dropped)
+	for n := range dropped {
+		w.left[n] = n
+	}
+	slices.Reverse(w.left[:w.unread])
+	if dropped > 0 {
+		w.Log.Info("checking the dropped volumes in an archive", "archive", w.site.String(), "volumes", dropped, "never_read", dropped-w.unread)
+	}
+}
+
+// step goes on with the survey, or else probes the archive. It reports whether more is to be done at once.
+func (w *surveyor) step(seat int) bool {
+	numbers := w.left[:min(len(w.left), surveyStep)]
+	before, err := w.setUp()
+	var done int
+	if err == nil && len(numbers) > 0 {
+		done, err = w.checkVolumes(numbers, seat)
+	} else if err == nil {
+		err = w.probe(seat)
+	}
+	after := before
+	if err == nil {
+		after, err = w.setUp()
+	}
+	w.warn(w.ctx, "an archive gives no proof that it has the dropped volumes", errors.Join(err, after))
+	w.left = w.left[done:]
+	var stale bool
+	w.change(w.site, func(s *stock) {
+		// What comes back after an outage, or comes or goes with a label, may not be what was there.
+		moved := (before == nil) != (after == nil) || s.unsafe != nil && after == nil
+		s.stale = s.stale || moved || err != nil && len(numbers) == 0
+		s.away, s.unsafe, s.unchecked = err, after, uint64(len(w.left))
+		s.surveyed, stale = s.surveyed || len(w.left) == 0, s.stale
+		if done > 0 && before == nil && after == nil && numbers[0] <= s.read {
+			s.read = max(s.read, numbers[done-1]+1)
+		}
+	})
+	w.saveMark(w.ctx, w.Store.Base().Volumes)
+	if err == nil && len(w.left) == 0 && stale && w.surveys.Allow() {
+		w.begin()
+	}
+	return err == nil && len(w.left) > 0
+}
+
+// setUp returns why an archive that answers cannot be relied on, or else why it does not answer.
+func (w *surveyor) setUp() (unsafe, err error) {
+	ctx, cancel := context.WithTimeout(w.ctx, probeTimeout)
+	defer cancel()
+	if err = w.checkKeeps(ctx, w.site); errors.Is(err, archive.ErrUnsafe) {
+		return err, nil
+	}
+	return nil, err
+}
+
+// checkVolumes notes the flaws of some volumes. It returns how many come before the first for which the archive did not answer.
+func (w *surveyor) checkVolumes(numbers []uint64, seat int) (done int, err error) {
+	checked := make([]bool, len(numbers)+1)
+	var failed atomic.Bool
+	var work errgroup.Group
+	work.SetLimit(surveyAtOnce)
+	for i := 0; i < len(numbers) && !failed.Load(); i++ {
+		work.Go(func() error {
+			err := w.checkVolume(numbers[i], seat)
+			if checked[i] = err == nil; err != nil {
+				failed.Store(true)
+			}
+			return err
+		})
+	}
+	err = work.Wait()
+	return slices.Index(checked, false), err
+}
+
+func (w *surveyor) checkVolume(number uint64, seat int) error {
+	l := w.newLoop(w.ctx)
+	l.hurried = w.Store.OwesVolumes() // the node's vote waits
+	for _, f := range filesAt(w.site, number, seat) {
+		if w.flawOf(f) == lost {
+			continue
+		}
+		_, damage, err := w.check(l, f, func(c archive.Copy) depth {
+			switch unread := w.unread <= number && number < w.droppedBefore; {
+			case !unread && w.spare.Add(-c.Size) <= -c.Size:
+				return table
+			case f.Kind == volume.Seals: // a trade is rebuilt without its seal
+				return pages
+			}
+			return values
+		})
+		switch {
+		case err != nil:
+			return err
+		case errors.Is(damage, volume.ErrFalse):
+			w.noteFlaw(f, lost)
+		case damage != nil:
+			w.suspect(f)
+		}
+	}
+	return nil
+}
+
+// probe opens the files of one volume.
+func (w *surveyor) probe(seat int) error {
+	ctx, cancel := context.WithTimeout(w.ctx, probeTimeout)
+	defer cancel()
+	how := table
+	if w.Store.OwesVolumes() { // it has no proof to keep up
+		how = listing
+	}
+	for _, f := range filesAt(w.site, rand.Uint64N(w.Store.Base().Volumes), seat) {
+		_, damage, err := w.check(w.newLoop(ctx), f, func(archive.Copy) depth { return how })
+		if err != nil {
+			return err
+		}
+		w.noteDamage(f, damage)
+	}
+	return nil
+}

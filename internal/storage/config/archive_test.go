@@ -1,0 +1,40 @@
+package config
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+)
+
+func TestAnArchiveInsideTheDataFolderIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	_, err := LoadNode(written(t, "node.toml", goodNode+"archives = ['data/old']"))
+	refused(t, err, "lies inside dir")
+
+	if err := errors.Join(os.MkdirAll("data/old", 0o700), os.Symlink("data/old", "linked")); err != nil {
+		t.Fatal(err)
+	}
+	n, err := LoadNode(written(t, "node.toml", goodNode+"archives = ['linked']"))
+	if err != nil {
+		t.Fatalf("loading the file has looked at the archive, which may hang: %v", err)
+	}
+	refused(t, n.FollowArchives(slog.New(slog.DiscardHandler)), "lies inside dir")
+}
+
+func TestAnArchiveThatHangsDoesNotHoldUpTheStart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		n := Node{Dir: "/data", Archive: Archive{Archives: []string{"/mnt/old"}}}
+		err := n.followArchives(slog.New(slog.NewTextHandler(&log, nil)), func(string, string) bool {
+			<-t.Context().Done()
+			return true
+		})
+		if err != nil || !strings.Contains(log.String(), "/mnt/old") {
+			t.Errorf("got the error %v, and the log %q", err, &log)
+		}
+	})
+}
