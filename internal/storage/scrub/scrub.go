@@ -93,6 +93,9 @@ func (p *place) Code(c *wire.Codec) {
 	}
 }
 
+// misdated reports a time in the future, which comes from a wrong clock, and would put off the next pass.
+func (p *place) misdated() bool { return max(p.beganMs, p.finishedMs) > nowMs() }
+
 // nextHeight is for a pass that has heights left.
 func (p *place) nextHeight() uint64 { return (p.skipped+p.checked)%p.lastHeight + 1 }
 
@@ -116,8 +119,7 @@ func New(c Config) *Scrub {
 	c.Every = cmp.Or(c.Every, DefaultEvery)
 	s := &Scrub{config: c, saved: time.Now()}
 	data, err := disk.Read(c.FS, c.Path)
-	// A time in the future comes from a wrong clock, and would put off the next pass.
-	if err != nil || wire.Unmarshal(data, &s.place) != nil || max(s.place.beganMs, s.place.finishedMs) > nowMs() {
+	if err != nil || wire.Unmarshal(data, &s.place) != nil || s.place.misdated() {
 		s.place = place{finishedMs: nowMs()}
 	}
 	s.metrics = newMetrics(s)
@@ -127,7 +129,7 @@ func New(c Config) *Scrub {
 // Run scrubs until ctx ends.
 func (s *Scrub) Run(ctx context.Context) {
 	for {
-		if !s.place.running && sleep(ctx, time.Until(s.due())) != nil {
+		if !s.place.running && !s.place.misdated() && sleep(ctx, time.Until(s.due())) != nil {
 			return
 		}
 		err := s.pass(ctx)

@@ -99,3 +99,16 @@ func TestTheScrubResumesAndSkipsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatIsPutBackDuringAPassDoesNotEndTheScrub(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var h history
+		s := h.scrubFor(10*time.Second, disktest.NewMem())
+		s.place.beganMs += 365 * 24 * 60 * 60 * 1000
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+		defer cancel()
+		if s.Run(ctx); len(h.checked) < 2*102 {
+			t.Errorf("in two periods it has made %d checks", len(h.checked))
+		}
+	})
+}
