@@ -45,7 +45,8 @@ func decode(g *genesis.Genesis, height uint64, snapshot []byte, err error) (*led
 	if err == nil {
 		s = new(ledger.State)
 		if err := wire.Unmarshal(snapshot, s); err != nil {
-			return nil, fmt.Errorf("the snapshot at block %d: %w", height, err)
+			return nil, fmt.Errorf("the snapshot at block %d is undamaged, but in a form that this build does not know (%w); "+
+				"it comes from a later build, or from one between 8315baf and e4252846 that was never released, so start this folder with the build that wrote it", height, err)
 		}
 	} else if !store.Absent(err) {
 		return nil, err
