@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"log/slog"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"time"
@@ -52,11 +53,14 @@ func (a *Archive) Check() error {
 	return nil
 }
 
-// resolve makes the folders count from base, and checks the settings of a node whose data is in dir. It touches no archive.
+// resolve makes the paths count from base, and checks the settings of a node whose data is in dir. It touches no archive.
 func (a *Archive) resolve(base, dir string) error {
 	for i := range a.Archives {
 		place := &a.Archives[i]
 		if isBucket(*place) {
+			if err := locateCredentials(place, base); err != nil {
+				return err
+			}
 			continue
 		}
 		if *place == "" {
@@ -70,6 +74,20 @@ func (a *Archive) resolve(base, dir string) error {
 		}
 	}
 	return a.Check()
+}
+
+// locateCredentials makes the file that a bucket's URL names count from base. Package s3 reports a URL that is malformed.
+func locateCredentials(place *string, base string) error {
+	bucket, settings, _ := strings.Cut(*place, "?")
+	query, malformed := url.ParseQuery(settings)
+	path := query.Get("credentials")
+	if malformed != nil || path == "" || filepath.IsAbs(path) {
+		return nil
+	}
+	err := Locate("archives: credentials", &path, base)
+	query.Set("credentials", path)
+	*place = bucket + "?" + query.Encode()
+	return err
 }
 
 func errInsideDir(place string) error {

@@ -3,7 +3,9 @@ package config
 import (
 	"errors"
 	"log/slog"
+	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,4 +39,16 @@ func TestAnArchiveThatHangsDoesNotHoldUpTheStart(t *testing.T) {
 			t.Errorf("got the error %v, and the log %q", err, &log)
 		}
 	})
+}
+
+func TestABucketsCredentialsCountFromTheConfigFile(t *testing.T) {
+	dir := t.TempDir()
+	n, err := LoadNode(written(t, filepath.Join(dir, "node.toml"), goodNode+"archives = ['s3://sealed/north?endpoint=http://127.0.0.1:1&credentials=s3']"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	u, err := url.Parse(n.Archives[0])
+	if err != nil || u.Path != "/north" || u.Query().Get("endpoint") != "http://127.0.0.1:1" || u.Query().Get("credentials") != filepath.Join(dir, "s3") {
+		t.Errorf("got %s: %v", n.Archives[0], err)
+	}
 }
