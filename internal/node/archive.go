@@ -45,7 +45,7 @@ func (rp *replica) openStoreAsItIs(dir string) (err error) {
 	rp.store, err = store.OpenWith(rp.FS, dir, store.Options{
 		SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(), Recall: rp.recallVolume,
 		Admit: func(base *store.Base) error { // the catalogue is read no sooner, since opening the store may discard it
-			rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...)
+			rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...).KeepPins(rp.FS, dir)
 			return rp.checkBase(dir, base)
 		},
 	})

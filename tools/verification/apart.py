@@ -113,7 +113,7 @@ class Share:
         for p in load(f"{self.home}/c/cluster.json")["processes"]:
             path = f"{self.home}/c/processes/{p['name']}/config.toml"
             place = f"s3://sealed?endpoint=http://{self.bucket}:{BUCKET_PORT}&credentials={self.cluster}/s3" if p["host"] == self.nodes[-1] else f"../../data/archive-{p['host']}"
-            write(path, re.sub(r"(?m)^archives = .*", f'archives = ["{place}"]', open(path).read()))
+            write(path, re.sub(r"(?m)^archives = .*", f'archives = ["{place}"]\narchive_key_may_delete = true', open(path).read()))
         self.publish("layout.tar", "c")
         self.spawn(f"exec python3 -m http.server --bind {self.chief} --directory {self.home}/public {LAYOUT_PORT}")
 

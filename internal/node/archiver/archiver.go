@@ -168,7 +168,7 @@ func (a *Archiver) poll() time.Duration { return a.Wait / 10 }
 
 // checkKeeps fails with [archive.ErrUnsafe] for a folder that may be a bare mount point, and for a bucket that a bad node could empty.
 func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
-	if _, isFolder := site.Archive.(*archive.Folder); a.KeyMayDelete && !isFolder {
+	if a.KeyMayDelete && !site.IsFolder() {
 		return nil
 	}
 	return site.CheckKeeps(ctx)

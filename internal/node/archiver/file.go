@@ -68,6 +68,9 @@ func (a *Archiver) look(l *loop, f *fileState, readBack bool, wait time.Duration
 	if err != nil {
 		return err
 	}
+	if pinned, known := f.Site.Pinned(a.catalogue.At(f.Volume), f.Kind); known && len(copies) > checksPerLook && !slices.Contains(copies, pinned) {
+		copies = slices.Insert(copies, 0, pinned) // it may be buried
+	}
 	f.listed, f.verified, f.nextLook = false, time.Time{}, time.Time{}
 	for _, c := range f.candidates(copies) {
 		state := f.copies[c.Version]
@@ -138,6 +141,7 @@ func (a *Archiver) readBack(l *loop, f *fileState, c archive.Copy) error {
 	switch {
 	case err == nil:
 		state.unreadable = 0
+		a.pin(l, f.File, c)
 		return nil
 	case errors.Is(err, errReturned):
 		state.forged = true

@@ -184,3 +184,32 @@ func TestReadsGetPastACopyThatOpensAndThenHangs(t *testing.T) {
 		ok(t, err)
 	})
 }
+
+// A shallow bucket lists only the latest versions of a name.
+type shallow struct{ *bucket }
+
+const shallowVersions = 20
+
+func (s shallow) List(ctx context.Context, name string) ([]archive.Copy, error) {
+	copies, err := s.bucket.List(ctx, name)
+	return copies[max(0, len(copies)-shallowVersions):], err
+}
+
+func TestAFileThatIsBuriedBeyondAnyListingIsStillRead(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := shallow{newBucket()}
+		m := r.settled(b)
+		r.peersAway.Store(true)
+		b.with(func() {
+			for name, copies := range b.copies {
+				b.copies[name] = append(copies, slices.Repeat([][]byte{make([]byte, len(copies[0]))}, shallowVersions)...)
+			}
+		})
+		m = m.restart(b)
+		time.Sleep(settle)
+		m.wantVerdict("beneath the junk", true, true)
+		first := r.firstEntry()
+		_, err := m.Reader.Columns(t.Context(), first.Height, first.Batch, m.seat)
+		ok(t, err)
+	})
+}

@@ -50,6 +50,7 @@ func (a *Archiver) recall(site *cold.Site) *stock {
 		r = readBack(a.mark, a.Reader, "", seat)
 	}
 	s := &stock{site: site, flaws: make(map[cold.File]flaw), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}
+	s.vouched = s.marked >= a.droppedBefore
 	for _, number := range r.Doubted {
 		for _, f := range filesAt(site, number, a.mark.Seat) {
 			if number < a.droppedBefore {
@@ -106,7 +107,8 @@ func (a *Archiver) advanceMark(s *stock, dropped uint64) watermark.ReadBack {
 			reach = min(reach, f.Volume)
 		}
 	}
-	if s.marked = max(s.marked, reach); s.marked == 0 {
+	s.marked = max(s.marked, reach)
+	if s.vouched = s.marked >= a.droppedBefore; s.marked == 0 {
 		return watermark.ReadBack{}
 	}
 	slices.Sort(doubted)

@@ -122,7 +122,7 @@ func (m *member) restart(archives ...archive.Archive) *member {
 }
 
 func (r *rig) openMarked(fsys disk.FS, i int, mark watermark.Verified, archives ...archive.Archive) *member {
-	reader := cold.NewReader(r.Genesis, volume.ReadCatalogue(fsys, "/history"), archives...)
+	reader := cold.NewReader(r.Genesis, volume.ReadCatalogue(fsys, "/history"), archives...).KeepPins(fsys, "/history")
 	s, err := store.OpenWith(fsys, "/history", store.Options{SegmentBytes: 16 << 10, Recall: func(number uint64) (*volume.Index, []*ledger.Block, error) {
 		return reader.Recall(r.t.Context(), number)
 	}})

@@ -31,8 +31,9 @@ type stock struct {
 	site  *cold.Site
 	flaws map[cold.File]flaw
 
-	marked uint64 // the volumes that the mark vouches for
-	read   uint64 // those before this one have been read in full from this archive at some time, or have a flaw
+	marked  uint64 // the volumes that the mark vouches for
+	vouched bool   // those are all that were dropped before this run
+	read    uint64 // those before this one have been read in full from this archive at some time, or have a flaw
 
 	unchecked uint64 // volumes that the survey under way has yet to check
 	surveyed  bool   // a survey has ended in this run
@@ -46,10 +47,13 @@ type stock struct {
 
 // unknown returns why the archive's flaws may not be all that is wrong with it, or nil.
 func (s *stock) unknown() error {
-	if err := cmp.Or(s.away, s.unsafe); err != nil {
-		return err
-	}
-	if s.unchecked > 0 || s.stale {
+	switch {
+	case s.away != nil:
+		return s.away
+	// A folder that has lost its label was emptied, and is the archive, or else its mount returns with all that was read there.
+	case s.unsafe != nil && !s.vouched:
+		return s.unsafe
+	case s.unchecked > 0 || s.stale:
 		return fmt.Errorf("it has yet to check its old volumes in %v", s.site)
 	}
 	return nil
@@ -92,8 +96,11 @@ func (a *Archiver) Fit() error {
 	if len(answered) < len(a.stocks) && time.Since(a.began) < startGrace {
 		return errOwed
 	}
-	relied := a.stocksThat(func(s *stock) bool { return s.surveyed || s.marked >= a.droppedBefore })
-	if slices.ContainsFunc(relied, func(s *stock) bool { return s.stranded || s.lying }) {
+	relied := a.stocksThat(func(s *stock) bool { return s.surveyed || s.vouched })
+	if slices.ContainsFunc(relied, func(s *stock) bool {
+		unmounted := s.vouched && s.unsafe != nil && s.site.IsFolder()
+		return unmounted || s.stranded || s.lying
+	}) {
 		return nil
 	}
 	return a.lack(relied, lost)

@@ -100,7 +100,7 @@ func (w *surveyor) step(seat int) bool {
 	var stale bool
 	w.change(w.site, func(s *stock) {
 		// What comes back after an outage, or comes or goes with a label, may not be what was there.
-		moved := (before == nil) != (after == nil) || s.unsafe != nil && after == nil
+		moved := (before == nil) != (after == nil) || (s.unsafe == nil) != (after == nil)
 		s.stale = s.stale || moved || err != nil && len(numbers) == 0
 		s.away, s.unsafe, s.unchecked = err, after, uint64(len(w.left))
 		s.surveyed, stale = s.surveyed || len(w.left) == 0, s.stale
@@ -176,12 +176,13 @@ func (w *surveyor) checkVolume(number uint64, seat int) error {
 func (w *surveyor) probe(seat int) error {
 	ctx, cancel := context.WithTimeout(w.ctx, probeTimeout)
 	defer cancel()
-	how := table
-	if w.Store.OwesVolumes() { // it has no proof to keep up
-		how = listing
+	number := rand.Uint64N(w.Store.Base().Volumes)
+	if w.Store.OwesVolumes() { // it has no proof to keep up, and need only know whether the archive answers
+		_, err := w.site.Copies(ctx, w.catalogue.At(number), volume.Common)
+		return err
 	}
-	for _, f := range filesAt(w.site, rand.Uint64N(w.Store.Base().Volumes), seat) {
-		_, damage, err := w.check(w.newLoop(ctx), f, func(archive.Copy) depth { return how })
+	for _, f := range filesAt(w.site, number, seat) {
+		_, damage, err := w.check(w.newLoop(ctx), f, func(archive.Copy) depth { return table })
 		if err != nil {
 			return err
 		}

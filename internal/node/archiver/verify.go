@@ -24,8 +24,7 @@ func (e sourceError) Error() string { return e.cause.Error() }
 type depth int
 
 const (
-	listing depth = iota // it has a name, which can show a loss but proves nothing
-	table                // it is all there, by its table and its size
+	table   depth = iota // it is all there, by its table and its size
 	pages                // each has its hash
 	values               // every read of it would succeed
 	waivers              // what it leaves out is still not to be had
@@ -36,19 +35,37 @@ var errNoCopy = fmt.Errorf("there is no copy: %w", volume.ErrFalse)
 // check looks for a good copy of a file, and returns the size of those that it read. The damage is nil if it found
 // one, and volume.ErrFalse if it has shown that there is none. An error means that the archive did not answer.
 func (a *Archiver) check(l *loop, f cold.File, how func(archive.Copy) depth) (bytes int, damage, err error) {
-	copies, err := f.Site.Copies(l.ctx, a.catalogue.At(f.Volume), f.Kind)
-	if err != nil {
-		return 0, nil, err
-	}
-	damage = errNoCopy
-	for _, c := range copies[:min(len(copies), checksPerLook)] {
+	r := a.catalogue.At(f.Volume)
+	try := func(c archive.Copy) error {
 		depth := how(c)
-		if depth == listing {
-			return 0, nil, nil
-		} else if depth > table {
+		if depth > table {
 			bytes += int(c.Size)
 		}
-		err := a.verify(l, f, c, depth)
+		return a.verify(l, f, c, depth)
+	}
+	damage = errNoCopy
+	pinned, known := f.Site.Pinned(r, f.Kind)
+	if known {
+		if damage = try(pinned); damage == nil || l.ctx.Err() != nil {
+			return bytes, nil, damage
+		}
+	}
+	copies, err := f.Site.Copies(l.ctx, r, f.Kind)
+	if err != nil {
+		return bytes, nil, err
+	}
+	if len(copies) <= checksPerLook && !slices.Contains(copies, pinned) {
+		damage = errNoCopy
+	}
+	unpinned := errors.Is(damage, volume.ErrFalse) // a read that merely failed must not let junk take the pin
+	for _, c := range copies[:min(len(copies), checksPerLook)] {
+		if known && c == pinned {
+			continue
+		}
+		err := try(c)
+		if err == nil && unpinned {
+			a.pin(l, f, c)
+		}
 		if err == nil || l.ctx.Err() != nil {
 			return bytes, nil, err
 		}
@@ -60,6 +77,10 @@ func (a *Archiver) check(l *loop, f cold.File, how func(archive.Copy) depth) (by
 		damage = errCrowded
 	}
 	return bytes, damage, nil
+}
+
+func (a *Archiver) pin(l *loop, f cold.File, c archive.Copy) {
+	a.warn(l.ctx, "could not note which copy of a file is good", f.Site.Pin(a.catalogue.At(f.Volume), f.Kind, c))
 }
 
 // errCrowded leaves a file to the mender, which remembers the copies that it has tried.

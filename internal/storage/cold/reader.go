@@ -161,11 +161,24 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k volume.Kind, use func(context.Context, *volume.File) error) error {
 	key := fileKey{v.Number, k}
 	r.files.remove(key)
+	file, failure := File{site, v.Number, k}, errNoCopy
+	if c, known := site.Pinned(v, k); known {
+		attempt, cancel := context.WithTimeout(ctx, siteTimeout) // it may hang, and must not hide a copy that does not
+		defer cancel()
+		f, err := site.Open(attempt, v, k, c)
+		if err == nil {
+			if err = use(attempt, f); err == nil || ctx.Err() != nil {
+				r.files.put(key, openFile{f, site, false}, (8+f.Pages())*bytesPerPageRef)
+			}
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	copies, err := site.Copies(ctx, v, k)
 	if err != nil {
 		return err
 	}
-	file, failure := File{site, v.Number, k}, errNoCopy
 	place, _ := r.places.get(file)
 	first := max(0, slices.IndexFunc(copies, func(c archive.Copy) bool { return c.Version == place }))
 	copies = slices.Concat(copies[first:], copies[:first])

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -30,9 +32,19 @@ type Site struct {
 	archive.Archive
 	ledger digest.Hash
 
+	fs      disk.FS // nil if no pins are kept
+	pins    string
+	pinning sync.Mutex
+
 	Failures    atomic.Uint64 // requests that failed or took too long
 	FalseCopies atomic.Uint64 // reads that met a damaged or forged copy
 	down        atomic.Bool   // the last request failed
+}
+
+// IsFolder reports whether the archive is in a file system.
+func (s *Site) IsFolder() bool {
+	_, is := s.Archive.(*archive.Folder)
+	return is
 }
 
 // Up reports whether the last request succeeded.
