@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -26,6 +25,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 //go:embed schema.sql
@@ -112,6 +112,10 @@ func (b *Books) connect(database string) (err error) {
 // createPrivate makes a missing file that only its owner can read, and returns its full path.
 // It leaves a file that exists unopened, since closing it would drop this process's locks on it.
 func createPrivate(path string) (string, error) {
+	path, err := plain.Resolve(path) // or a link to a file that is yet to be made would pass for that file
+	if err != nil {
+		return "", err
+	}
 	f, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
 		err = f.Close()
@@ -119,7 +123,7 @@ func createPrivate(path string) (string, error) {
 	if err != nil && !errors.Is(err, os.ErrExist) {
 		return "", err
 	}
-	return filepath.Abs(path)
+	return path, nil
 }
 
 func (b *Books) resume(ctx context.Context, ledger digest.Hash) error {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -69,7 +68,7 @@ func LoadNode(path string) (*Node, error) {
 	n := new(Node)
 	err := load(path, n, &n.Process, pathField{"dir", &n.Dir, "name a folder for the node's data"})
 	if err == nil {
-		err = badFile(path, Locate("founding_key", &n.FoundingKey, filepath.Dir(path)))
+		err = badFile(path, Locate("founding_key", &n.FoundingKey, folderOf(path)))
 	}
 	if err == nil && n.ID == (sign.PublicKey{}) {
 		err = code.BadConfig.Errorf("%s: id: is missing; give the node's key from its operator's descriptor", path)
@@ -81,7 +80,7 @@ func LoadNode(path string) (*Node, error) {
 		err = code.BadConfig.Errorf("%s: founding_key: is the identity's file, which would be destroyed; name the founding key's", path)
 	}
 	if err == nil {
-		err = badFile(path, n.Archive.resolve(filepath.Dir(path), n.Dir))
+		err = badFile(path, n.Archive.resolve(folderOf(path), n.Dir))
 	}
 	if err == nil && n.SegmentKiB != 0 && (n.SegmentKiB < minSegmentKiB || n.SegmentKiB > maxSegmentKiB) {
 		err = code.BadConfig.Errorf("%s: segment_kib: is %d; choose from %d to %d, or leave it out", path, n.SegmentKiB, minSegmentKiB, maxSegmentKiB)
@@ -94,7 +93,7 @@ func LoadGateway(path string) (*Gateway, error) {
 	g := new(Gateway)
 	err := load(path, g, &g.Process, pathField{"roster", &g.Roster, "name the roster that the authority signed"})
 	if err == nil && g.Browsers != nil {
-		if err := g.Browsers.load(filepath.Dir(path)); err != nil {
+		if err := g.Browsers.load(folderOf(path)); err != nil {
 			return g, code.BadConfig.Errorf("%s: browsers.%v", path, err)
 		}
 	}
@@ -131,7 +130,7 @@ func load(path string, settings any, p *Process, own pathField) error {
 	}
 	err = DecodeTOML(data, settings)
 	if err == nil {
-		err = p.resolve(filepath.Dir(path), own)
+		err = p.resolve(folderOf(path), own)
 	}
 	return badFile(path, err)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -32,7 +31,7 @@ func LoadOffice(path string) (*Office, error) {
 	o := new(Office)
 	err = DecodeTOML(data, o)
 	if err == nil {
-		err = o.check(filepath.Dir(path))
+		err = o.check(folderOf(path))
 	}
 	if err != nil {
 		return nil, code.BadConfig.Errorf("%s: %v", path, err)

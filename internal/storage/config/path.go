@@ -17,10 +17,42 @@ func Locate(setting string, path *string, base string) error {
 		return fmt.Errorf("%s: is %q, but only a shell expands %c; write the path in full, or as %q if that is its true name", setting, *path, (*path)[0], "./"+*path)
 	case *path != strings.TrimSpace(*path):
 		return fmt.Errorf("%s: is %q; remove the white space around the path", setting, *path)
-	case *path != "" && !filepath.IsAbs(*path):
-		*path = filepath.Join(base, *path)
+	case *path == "":
+		return nil
+	}
+	given := *path
+	if !filepath.IsAbs(given) && base != "" {
+		given = base + string(filepath.Separator) + given // Join would cancel a link against a ".." after it
+	}
+	place, err := plain.Abs(given)
+	if err != nil {
+		return fmt.Errorf("%s: %v", setting, err)
+	}
+	asText := absolute(given)
+	switch {
+	case sameFile(filepath.Dir(place), filepath.Dir(asText)) && sameFile(place, asText):
+		*path = filepath.Clean(given)
+	case holdsData(asText) && !holdsData(place): // starting afresh would abandon that data
+		return fmt.Errorf("%s: %q leads through a symbolic link to %s, which holds nothing, and not to %s; move that there, or write the path in full", setting, *path, place, asText)
+	default:
+		*path = place
 	}
 	return nil
+}
+
+// holdsData reports whether a path names a file or a folder that is not empty.
+func holdsData(path string) bool {
+	if entries, err := os.ReadDir(path); err == nil {
+		return len(entries) > 0
+	}
+	info, err := os.Stat(path)
+	return err == nil && info.Size() > 0
+}
+
+// folderOf is filepath.Dir, but does not cancel a link against a ".." after it.
+func folderOf(path string) string {
+	dir, _ := filepath.Split(path)
+	return dir + "."
 }
 
 // inside reports whether emptying dir would take away the file at path, its name, or the files beside that name.
