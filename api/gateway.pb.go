@@ -312,7 +312,10 @@ type TipRequest struct {
 	// 32 random bytes.
 	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The epoch after the caller's latest, if it holds the hint of that committee.
-	HintedEpoch   uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
+	HintedEpoch uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
+	// A time that has come, in Unix milliseconds. If the tip is dated earlier, the gateway asks the
+	// dealers for a block, and does not wait for it.
+	WantedTimeMs  uint64 `protobuf:"varint,3,opt,name=wanted_time_ms,json=wantedTimeMs,proto3" json:"wanted_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +360,13 @@ func (x *TipRequest) GetChallenge() []byte {
 func (x *TipRequest) GetHintedEpoch() uint64 {
 	if x != nil {
 		return x.HintedEpoch
+	}
+	return 0
+}
+
+func (x *TipRequest) GetWantedTimeMs() uint64 {
+	if x != nil {
+		return x.WantedTimeMs
 	}
 	return 0
 }
@@ -1883,11 +1893,12 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"D\n" +
 	"\x0eLookupResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\aabsence\x18\x02 \x01(\fR\aabsence\"M\n" +
+	"\aabsence\x18\x02 \x01(\fR\aabsence\"s\n" +
 	"\n" +
 	"TipRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12!\n" +
-	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"C\n" +
+	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\x12$\n" +
+	"\x0ewanted_time_ms\x18\x03 \x01(\x04R\fwantedTimeMs\"C\n" +
 	"\vTipResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1e\n" +
 	"\n" +

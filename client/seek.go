@@ -6,40 +6,100 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// PositionAt returns the position of the first trade that was saved at or after a time, or
-// what End does if there is none yet. Blocks' times never fall, so it bisects the ledger, at one block a step.
+// PositionAt returns the position that divides the trades saved before a time from all others, including those that are
+// yet to be saved. So its answer never changes, and periods that meet at that time hold each trade exactly once.
+// It waits and fails as EndAfter does.
 func (m *Member) PositionAt(ctx context.Context, t time.Time) (uint64, error) {
-	high, err := m.End(ctx)
+	late, err := m.datedTip(ctx, t)
 	if err != nil {
 		return 0, err
 	}
-	for low := uint64(1); low < high; {
-		h, err := m.headerOf(ctx, low+(high-low)/2)
+	// Blocks' times never fall. The search goes back from the tip in steps that double, and then bisects.
+	sitting := late.Epoch
+	for early, step := uint64(0), uint64(1); late.Height-early > 1 && late.First > 1; step = min(2*step, late.Height) {
+		height := late.Height - min(step, (late.Height-early)/2)
+		if c, err := m.ledger.verifier.Committee(late.Epoch); err == nil && sitting-late.Epoch < recentEpochs {
+			height = max(height, min(c.First, late.Height-1))
+		}
+		h, err := m.headerAt(ctx, height)
 		switch {
 		case err != nil:
 			return 0, err
-		case blockTime(h).Before(t):
-			low = h.End()
+		case !blockTime(h).Before(t):
+			late = h
+		case h.End() == late.First:
+			return late.First, nil
 		default:
-			high = h.First
+			early = height
 		}
 	}
-	return high, nil
+	return late.First, nil
 }
 
-// headerOf returns that of the block which holds a position.
-func (m *Member) headerOf(ctx context.Context, position uint64) (*ledger.Header, error) {
+// recentEpochs is how many epochs PositionAt does not leave before it has looked at their first block. Earlier
+// blocks may be in an archive that is down, and a recent time must not depend on that.
+const recentEpochs = 4
+
+// EndAfter is End, once no more trades can be saved with a time before t. Only a sealed block that is dated t or later
+// proves that, since a block is dated before it is agreed. If the ledger is idle, the dealers are asked for an empty one.
+// The error is ErrUnavailable if the time has not come, or if no such block is sealed within the member's timeout.
+func (m *Member) EndAfter(ctx context.Context, t time.Time) (uint64, error) {
+	tip, err := m.datedTip(ctx, t)
+	if err != nil {
+		return 0, err
+	}
+	return tip.End(), nil
+}
+
+// datedTip returns a proven tip that is dated t or later.
+func (m *Member) datedTip(ctx context.Context, t time.Time) (*ledger.Header, error) {
+	waiting, stop := m.timed(ctx)
+	defer stop()
+	patience := m.ledger.options.Patience
+	for turn, pause := 0, patience/32; ; turn, pause = turn+1, min(2*pause, patience) {
+		tip, err := withQuorum(ctx, m, m.proveTip)
+		if err != nil || !blockTime(tip).Before(t) {
+			return tip, err
+		}
+		// This machine's clock only spares the caller a wait that is bound to fail.
+		if time.Until(t) > patience {
+			return nil, notYet(tip, t)
+		}
+		gateways := m.ledger.inUse() // they take turns, since a liar can drop the request
+		m.askForBlock(waiting, gateways[turn%len(gateways)], t)
+		if !outlasts(waiting, pause) {
+			return nil, notYet(tip, t)
+		}
+	}
+}
+
+func notYet(tip *ledger.Header, t time.Time) error {
+	return code.Unavailable.Errorf("the ledger's last block is dated %s, so trades may yet be saved before %s; check this machine's clock, and try again later",
+		blockTime(tip).Format(time.RFC3339Nano), t.UTC().Format(time.RFC3339Nano))
+}
+
+// askForBlock has a gateway ask the dealers for a block that is dated t or later. The next tip shows whether it did.
+func (m *Member) askForBlock(ctx context.Context, g *gateway, t time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, m.ledger.options.Patience)
+	defer cancel()
+	challenge, roundedUp := attest.NewChallenge(), t.Add(time.Millisecond-1).UnixMilli()
+	_, _ = g.api.TipRequest(ctx, m.credential, &api.TipRequest{Challenge: challenge[:], WantedTimeMs: uint64(roundedUp)})
+}
+
+// headerAt returns that of the block at a height.
+func (m *Member) headerAt(ctx context.Context, height uint64) (*ledger.Header, error) {
 	return anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*ledger.Header, error) {
 		since := m.ledger.verifier.Pin().Epoch
-		blocks, err := m.blocksFrom(ctx, g, &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: position}, Limit: 1})
+		blocks, err := m.blocksFrom(ctx, g, &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: height}, Limit: 1})
 		if err != nil {
 			return nil, err
 		}
-		if len(blocks) == 0 || blocks[0].Header.First > position || blocks[0].Header.End() <= position {
-			return nil, code.Unavailable.Errorf("the gateway did not send the block of position %d", position)
+		if len(blocks) == 0 || blocks[0].Header.Height != height {
+			return nil, code.Unavailable.Errorf("the gateway did not send block %d", height)
 		}
 		return &blocks[0].Header, m.confirmBlocks(ctx, g, since, blocks[0])
 	})

@@ -69,9 +69,9 @@ func Open(m *client.Member, profile string) (*Client, error) {
 	return New(m, contact), nil
 }
 
-// newRequest returns a request for all that the ledger holds now.
-func newRequest[Query any](ctx context.Context, c *Client, q Query) (*officeapi.Request[Query], error) {
-	end, err := c.member.End(ctx)
+// newRequest returns a request for all that the ledger holds, once no more can be saved before a time, which may be zero.
+func newRequest[Query any](ctx context.Context, c *Client, q Query, until time.Time) (*officeapi.Request[Query], error) {
+	end, err := c.member.EndAfter(ctx, until)
 	return &officeapi.Request[Query]{Ledger: c.member.Ledger().ID(), Through: end - 1, WaitMs: c.Wait.Milliseconds(), Query: q}, err
 }
 

@@ -25,7 +25,7 @@ const KindUnreadable energy.Kind = "unreadable"
 type Query struct {
 	After uint64    `json:"after"`          // a cursor: the position of the last trade that the caller has
 	Since time.Time `json:"since,omitzero"` // saved at or after this time
-	Until time.Time `json:"until,omitzero"` // saved before this time
+	Until time.Time `json:"until,omitzero"` // saved before this time, which must have come: see client.Member.EndAfter
 }
 
 // An Entry is the office's word that a trade names the member as its author or its counterparty.
@@ -51,7 +51,7 @@ type Item struct {
 // List yields the member's entries in order, a page at a time, without checking them against the ledger. An error ends it.
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
-		request, err := newRequest(ctx, c, q)
+		request, err := newRequest(ctx, c, q, q.Until)
 		for err == nil {
 			var page []Entry
 			page, err = c.nextPage(ctx, request)

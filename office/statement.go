@@ -137,7 +137,7 @@ func callPeriod[End, Item any](ctx context.Context, c *Client, path string, p Pe
 		return nil, err
 	}
 	p.From, p.To = p.From.UTC(), p.To.UTC()
-	request, err := newRequest(ctx, c, p)
+	request, err := newRequest(ctx, c, p, time.Time{})
 	if err != nil {
 		return nil, err
 	}

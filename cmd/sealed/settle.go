@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"os"
 	"sync"
@@ -57,12 +56,17 @@ func (f streamFlags) warner() func(error) {
 	}
 }
 
-// ended drops the error of an interrupt, which is how following ends.
+// ended drops the error of an interrupt, which is how following with no end is stopped.
 func (f streamFlags) ended(ctx context.Context, err error) error {
-	if f.Follow && ctx.Err() != nil {
+	if f.Follow && interrupted(ctx, err) {
 		return nil
 	}
 	return err
+}
+
+// interrupted reports whether a signal is what caused an error.
+func interrupted(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnavailable))
 }
 
 // timeFlags select trades by the time of their block.
@@ -126,71 +130,41 @@ func (c *settleCommand) Validate() error {
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
 		member = member.WithShard(c.Shard)
-		if !c.Since.IsZero() {
-			first, err := member.PositionAt(ctx, c.Since)
-			if err != nil {
-				return err
-			}
-			c.From = max(c.From, first)
-		}
 		if c.Out == "" {
 			w, err := settle.NewWriter(os.Stdout, c.Format)
 			if err != nil {
 				return err
 			}
-			return c.write(ctx, member, w, max(c.From, 1), member.Settle(ctx, c.From, c.Follow))
+			return c.write(ctx, member, w, c.selection())
 		}
 		f, err := settle.Open(c.Out, c.Format, c.Shard, c.checkBytes())
 		if err != nil {
 			return err
 		}
 		if err = c.belongs(ctx, member, f.Last); err == nil {
-			err = c.write(ctx, member, f.Writer, max(c.From, f.Last.Position+1), c.rest(ctx, member, f))
+			rest := c.selection()
+			rest.Last, rest.Skipped = f.Last.Position, f.Skipped
+			err = c.write(ctx, member, f.Writer, rest)
 		}
 		return errors.Join(err, f.Close())
 	})
 }
 
-// rest returns the trades that are to be added to a file. It fails if the file lacks
-// one, from --from on, that a grant covers and that it is too late to add.
-func (c *settleCommand) rest(ctx context.Context, member *client.Member, f *settle.File) iter.Seq2[*client.Trade, error] {
-	if f.Last.Position < max(c.From, 1) {
-		return member.Settle(ctx, c.From, c.Follow)
-	}
-	var skipped []client.Span
-	for _, gap := range f.Skipped {
-		if gap.Last >= c.From {
-			skipped = append(skipped, client.Span{First: max(gap.First, c.From), Last: gap.Last})
-		}
-	}
-	return member.Resume(ctx, f.Last.Position, skipped, c.Follow)
+func (c *settleCommand) selection() client.Range {
+	return client.Range{From: c.From, To: *cmp.Or(c.To, new(uint64)), Since: c.Since, Until: c.Until, Follow: c.Follow}
 }
 
-// bounded ends the trades from a position on at --to or --until. It fails if the ledger ends before --to.
-func (c *settleCommand) bounded(ctx context.Context, member *client.Member, from uint64, trades iter.Seq2[*client.Trade, error]) iter.Seq2[*client.Trade, error] {
-	last := *cmp.Or(c.To, new(uint64(math.MaxUint64)))
-	ownLast := c.Shard.Position(c.Shard.Rank(last))
-	return func(yield func(*client.Trade, error) bool) {
-		if from > ownLast {
-			return
-		}
-		if c.To != nil && !c.Follow {
-			end, err := member.End(ctx)
-			if err == nil && end <= last {
-				err = code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-		}
-		for t, err := range trades {
-			beyond := err == nil && (t.Position > last || !c.Until.IsZero() && !t.Time.Before(c.Until))
-			if beyond || !yield(t, err) || err != nil || t.Position == ownLast {
-				return
-			}
-		}
+// stopped returns the error of a run that did not reach an end. uncovered is the position from which it has left out every trade, or zero.
+func (c *settleCommand) stopped(ctx context.Context, err error, uncovered uint64) error {
+	switch {
+	case !interrupted(ctx, err):
+		return err
+	case c.To != nil || !c.Until.IsZero():
+		return code.Unavailable.Errorf("the run was stopped before its end, so its output is short; run it again")
+	case uncovered > 0:
+		return code.NotAuthorized.Errorf("the run was stopped while it waited for a grant that covers position %d or a later one", uncovered)
 	}
+	return c.ended(ctx, err)
 }
 
 // belongs keeps one ledger's trades from being added to another's file.
@@ -205,7 +179,8 @@ func (c *settleCommand) belongs(ctx context.Context, member *client.Member, last
 	return err
 }
 
-func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, from uint64, trades iter.Seq2[*client.Trade, error]) error {
+func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, r client.Range) error {
+	from := max(r.From, r.Last+1)
 	var bar *cli.Progress
 	if c.Out != "" || !cli.IsTerminal(os.Stdout) { // or it would be drawn among the trades
 		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
@@ -217,13 +192,19 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
 		}
 	}()
-	for t, err := range c.bounded(ctx, member, from, trades) {
+	var uncovered uint64
+	r.LeftOut = func(position uint64) {
+		uncovered = position
+		fmt.Fprintf(os.Stderr, "No grant covers position %d. Trades are left out from there to the next that a grant covers.\n", position)
+	}
+	for t, err := range member.SettleRange(ctx, r) {
 		if err != nil {
-			return c.ended(ctx, err)
+			return c.stopped(ctx, err, uncovered)
 		}
+		uncovered = 0
 		verdict, err := judge(ctx, member, t)
 		if err != nil {
-			return c.ended(ctx, err)
+			return c.stopped(ctx, err, uncovered)
 		}
 		if err := w.Write(t, verdict); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
@@ -30,9 +31,29 @@ func (g *gateway) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse,
 	if err != nil {
 		return nil, err
 	}
+	if shared.Tip.Header.TimeMs < r.WantedTimeMs {
+		g.askForBlock(r.WantedTimeMs)
+	}
 	proof := *shared
 	proof.Inclusion = inclusion
 	return &api.TipResponse{Proof: wire.Marshal(&proof), Completion: g.completion(r.HintedEpoch)}, nil
+}
+
+// dateAskGap bounds how often a gateway asks the dealers for an empty block, however many members wait for one.
+const dateAskGap = 250 * time.Millisecond
+
+// askForBlock asks the dealers for a block that is dated at a time or later, if that time has come. It
+// names the present, so that one request serves every member that waits.
+func (g *gateway) askForBlock(timeMs uint64) {
+	now := uint64(time.Now().UnixMilli())
+	if timeMs > now {
+		return
+	}
+	g.dateAsks.Do(func() {
+		for _, dealer := range remote.Dealers(g.Network, g.verifier.Latest()) {
+			dealer.Date(remote.DateRequest{TimeMs: now})
+		}
+	})
 }
 
 // proveTip puts the root of a batch of members' challenges to the dealers.

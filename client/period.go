@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// A Range selects the trades of a settlement. The zero value selects all that the ledger holds.
+type Range struct {
+	From, To     uint64    // the first and the last position; a To of zero sets no end
+	Since, Until time.Time // by the time of a trade's block; Until is left out, and the zero time sets no end
+	Follow       bool      // wait for an end that the ledger has not reached, or for ever if there is none
+
+	// Last and Skipped say what earlier calls gave, as they do for Resume. Of Skipped, only the positions from the range's start on count.
+	Last    uint64
+	Skipped []Span
+
+	// LeftOut, unless nil, is told the first of each run of positions that no grant covers.
+	LeftOut func(position uint64)
+}
+
+// SettleRange is Settle for a range. It ends with no error only once sealed blocks prove that no more trades can fall in the
+// range: see EndAfter. Without Follow, an end that the ledger has not reached is ErrUnavailable.
+func (m *Member) SettleRange(ctx context.Context, r Range) iter.Seq2[*Trade, error] {
+	return func(yield func(*Trade, error) bool) {
+		s, err := m.newSettlement(ctx, r)
+		for again := err == nil; again; again = err == errRegranted || err == errEndFound {
+			err = s.runToEnd(ctx, func(t *Trade) bool { return yield(t, nil) })
+		}
+		if err == nil && s.yielded == 0 && len(s.passed) > 0 {
+			err = s.notAuthorized(s.from)
+		}
+		if err != nil && err != errCallerStopped {
+			yield(nil, err)
+		}
+	}
+}
+
+func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error) {
+	from := max(r.From, 1)
+	if !r.Since.IsZero() {
+		first, err := m.PositionAt(ctx, r.Since)
+		if err != nil {
+			return nil, err
+		}
+		from = max(from, first)
+	}
+	if r.To > 0 && !r.Follow {
+		end, err := m.End(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if end <= r.To {
+			return nil, code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
+		}
+	}
+	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut}
+	if r.Last >= from {
+		s.from, s.next, s.yielded = r.Last, r.Last+1, r.Last
+		for _, gap := range r.Skipped {
+			if gap.Last >= from {
+				s.passed = append(s.passed, Span{First: max(gap.First, from), Last: gap.Last})
+			}
+		}
+	}
+	var public group.Encoded
+	s.key, public = m.keys.GrantKey()
+	s.grants = newGrants(public, &m.ledger.genesis.Registry, new(ledger.Header))
+	return s, s.recheck(ctx)
+}
+
+// errEndFound ends a run that has learned which position the end of its time is, and may have trades left before that.
+var errEndFound = errors.New("the period's last position is known")
+
+// runToEnd is run, which may meet no block that is dated at the range's end, since an idle ledger makes none.
+func (s *settlement) runToEnd(ctx context.Context, yield func(*Trade) bool) error {
+	if s.until.IsZero() || s.dated {
+		return s.run(ctx, yield)
+	}
+	if s.follow {
+		return s.followToEnd(ctx, yield)
+	}
+	if err := s.run(ctx, yield); err != nil || s.done() {
+		return err
+	}
+	tip, err := s.member.datedTip(ctx, s.until)
+	if err != nil {
+		return err
+	}
+	s.note(tip)
+	return errEndFound
+}
+
+// followToEnd runs until the range is done, or until a tip is proven that is dated past its end.
+func (s *settlement) followToEnd(ctx context.Context, yield func(*Trade) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tip *ledger.Header
+	var awaiting sync.WaitGroup
+	awaiting.Go(func() {
+		defer cancel()
+		tip = s.member.awaitDatedTip(ctx, s.until)
+	})
+	err := s.run(ctx, yield)
+	cancel()
+	awaiting.Wait()
+	if tip == nil || err == errCallerStopped || errors.Is(err, code.GrantExtended) {
+		return err
+	}
+	s.note(tip) // the next run meets any other error again, unless cancelling caused it
+	return errEndFound
+}
+
+// awaitDatedTip is datedTip with no limit on the wait. It returns nil if the context ends.
+func (m *Member) awaitDatedTip(ctx context.Context, t time.Time) *ledger.Header {
+	patience := m.ledger.options.Patience
+	for time.Until(t) > 0 { // in short waits, since the clock may be set meanwhile
+		if !outlasts(ctx, min(time.Until(t), patience)) {
+			return nil
+		}
+	}
+	for {
+		tip, err := m.datedTip(ctx, t)
+		if err == nil || !outlasts(ctx, patience) {
+			return tip
+		}
+	}
+}
+
+// note ends the range before a block that is dated at or after its end in time.
+func (s *settlement) note(h *ledger.Header) {
+	if !s.until.IsZero() && !blockTime(h).Before(s.until) {
+		s.last, s.dated = min(s.last, h.First-1), true
+	}
+}
+
+// done reports whether every position of the range and the shard has been yielded or passed over.
+func (s *settlement) done() bool { return s.member.shard.firstFrom(s.next) > s.last }
