@@ -73,13 +73,16 @@ type Line struct {
 	OneSided Account   `json:"one_sided,omitzero"` // energy trades, which only their authors signed
 }
 
-// A Summary says what a statement rests on. Its counts are of all trades
-// up to AsOf, because nobody can tell which period those trades were meant for.
+// A Summary says what a statement rests on. It counts all refused and lost
+// trades, because nobody can tell which period those trades were meant for.
 type Summary struct {
 	AsOf        uint64 `json:"as_of"`
 	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
 	Lost        uint64 `json:"lost"`        // trades that are written off; with any, the statement may be short
-	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period
+	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period's deals
+
+	LostSince     uint64 `json:"lost_since,omitzero"`      // trades after AsOf that are written off; with any, the corrections may be short
+	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
 }
 
 // A Correction is a change that a trade after AsOf makes to a period. A statement's deals and its corrections add up to today's deals.
@@ -111,14 +114,24 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
+// If a later trade is written off, the error is client.ErrWrittenOff, unless all of the ledger's write-offs are accounted for.
 func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
-	_, err := callPeriod[struct{}](ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
+	_, err := c.Review(ctx, p, each)
+	return err
+}
+
+// Review is Corrections, and also returns the Summary that a statement would have. That comes with client.ErrWrittenOff too.
+func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) error) (*Summary, error) {
+	summary, err := callPeriod[Summary](ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
 		if err := checkNames(change.Seller, change.Buyer, string(change.Kind)); err != nil {
 			return err
 		}
 		return each(change)
 	})
-	return err
+	if err == nil && summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor {
+		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists", summary.LostSince, summary.AsOf)
+	}
+	return summary, err
 }
 
 // checkNames keeps an office from putting a formula in a spreadsheet, or a control character on a terminal.

@@ -27,7 +27,7 @@ type statementCommand struct {
 
 	// Corrections gives what must be billed again after a month was closed. It is off because it takes the place
 	// of the totals. Turn it on when a statement reports corrections. It only chooses the output; see journal/office.md.
-	Corrections bool `help:"List what the trades after --as-of change in the period, in place of the totals."`
+	Corrections bool `help:"List what the trades after --as-of change in the period's deals, in place of the totals."`
 }
 
 func (c *statementCommand) period() (p office.Period, err error) {
@@ -69,19 +69,12 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	print := c.printTotals
+	if c.Corrections {
+		print = c.printCorrections
+	}
 	return c.withOffice(func(o *office.Client) error {
-		if c.Corrections {
-			out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due")
-			return out.close(o.Corrections(ctx, p, func(k *office.Correction) error {
-				return out.print(k, fmt.Sprint(k.Position), string(k.Kind), k.Deal.String(), asText(k.Seller), asText(k.Buyer), fmt.Sprint(k.Wh), k.Due.String())
-			}))
-		}
-		out := newTable(c.JSON, "member", "start", "bought_wh", "sold_wh", "due", "one_sided_bought_wh", "one_sided_sold_wh", "one_sided_due")
-		summary, err := o.Statement(ctx, p, func(l *office.Line) error {
-			return out.print(l, asText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
-				l.OneSided.BoughtWh.String(), l.OneSided.SoldWh.String(), l.OneSided.Due.String())
-		})
-		err = out.close(err)
+		summary, err := print(ctx, o, p)
 		if summary != nil {
 			c.report(summary)
 		}
@@ -89,14 +82,36 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	})
 }
 
+func (c *statementCommand) printTotals(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
+	out := newTable(c.JSON, "member", "start", "bought_wh", "sold_wh", "due", "one_sided_bought_wh", "one_sided_sold_wh", "one_sided_due")
+	summary, err := o.Statement(ctx, p, func(l *office.Line) error {
+		return out.print(l, asText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
+			l.OneSided.BoughtWh.String(), l.OneSided.SoldWh.String(), l.OneSided.Due.String())
+	})
+	return summary, out.close(err)
+}
+
+func (c *statementCommand) printCorrections(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
+	out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due")
+	summary, err := o.Review(ctx, p, func(k *office.Correction) error {
+		return out.print(k, fmt.Sprint(k.Position), string(k.Kind), k.Deal.String(), asText(k.Seller), asText(k.Buyer), fmt.Sprint(k.Wh), k.Due.String())
+	})
+	return summary, out.close(err)
+}
+
 func (c *statementCommand) report(s *office.Summary) {
-	fmt.Fprintf(os.Stderr, "As of position %d. Trades refused up to there: %d.\n", s.AsOf, s.Refused)
-	if s.Corrections > 0 {
-		fmt.Fprintf(os.Stderr, "Corrections since then: %d. --corrections lists them.\n", s.Corrections)
+	say := func(when bool, format string, args ...any) {
+		if when {
+			fmt.Fprintf(os.Stderr, format+"\n", args...)
+		}
 	}
-	if s.Lost > 0 {
-		fmt.Fprintf(os.Stderr, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.\n", s.Lost)
-	}
+	totals, lost := !c.Corrections, s.Lost+s.LostSince
+	say(totals, "As of position %d. Trades refused up to there: %d.", s.AsOf, s.Refused)
+	say(totals && s.Corrections > 0, "Corrections since then: %d. --corrections lists them.", s.Corrections)
+	say(s.OneSidedSince > 0, "Energy trades for this period since position %d: %d. They are no deals, and change the one_sided columns of a statement without --as-of.", s.AsOf, s.OneSidedSince)
+	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
+	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
+	say(c.Lost > lost, "--lost is %d, but the trades written off are %d. One that has been recovered counts like any other, so do not bill it by hand too.", c.Lost, lost)
 }
 
 // A table prints CSV, or JSON lines. It prints no header before it has a row or has succeeded, so a refusal leaves no file that looks whole.

@@ -18,7 +18,8 @@ type answerWriter struct {
 	beating sync.WaitGroup
 }
 
-func newAnswerWriter(w http.ResponseWriter) *answerWriter {
+// newAnswerWriter sends a heartbeat only while working holds, so that a caller's timeout runs while the database hangs.
+func newAnswerWriter(w http.ResponseWriter, working func() bool) *answerWriter {
 	w.Header().Set("Content-Type", "application/jsonl")
 	a := &answerWriter{frames: json.NewEncoder(w), closed: make(chan struct{})}
 	a.beating.Go(func() {
@@ -27,6 +28,9 @@ func newAnswerWriter(w http.ResponseWriter) *answerWriter {
 			case <-a.closed:
 				return
 			case <-ticks:
+			}
+			if !working() {
+				continue
 			}
 			a.mu.Lock()
 			io.WriteString(w, "\n")

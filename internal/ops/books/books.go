@@ -2,8 +2,10 @@
 // answers members from there. The public package office is its client.
 //
 // The tables are a function of the ledger up to one position, and are committed
-// together with that position. Rows are only ever added, and each has the position that
-// added it. So a query that names a position needs no snapshot, and a crash needs no repair.
+// together with that position. Each row has the position that added it, so a crash needs no repair.
+//
+// The database is not believed. Each row has a checksum, and each range that an answer reads has the sum of its rows'
+// checksums in the table sums. Every read checks both, and that the tables have not gone back. See view and list.
 package books
 
 import (
@@ -11,6 +13,7 @@ import (
 	"context"
 	"database/sql"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -18,8 +21,11 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib"
+	"golang.org/x/sync/semaphore"
 	_ "modernc.org/sqlite"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -31,28 +37,42 @@ import (
 //go:embed schema.sql
 var schema string
 
-const schemaVersion = 1
+const schemaVersion = 2
 
 // A dialect is all that differs between the two databases.
 type dialect struct {
-	driver    string
-	types     *strings.Replacer
-	hasSchema string             // a query
-	parameter func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
+	driver        string
+	types         *strings.Replacer
+	hasSchema     string             // a query
+	parameter     func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
+	among         func(positions []int64) (condition string, argument any)
+	snapshot      *sql.TxOptions // of a transaction that reads the tables of one moment
+	beforeWriting string         // a statement, after which no other transaction writes
 }
 
 var (
 	postgres = &dialect{
 		driver:    "pgx",
-		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`),
+		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)"),
 		hasSchema: `SELECT to_regclass('office') IS NOT NULL`,
 		parameter: func(n int) string { return fmt.Sprint("$", n) },
+		among:     func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
+		snapshot:  &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+		// The server may still be committing for an office that was killed, and the lock waits for that. The
+		// limits end the session of one whose machine has died, which would hold the lock for two hours.
+		beforeWriting: `SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
+			SET LOCAL tcp_keepalives_idle = 5; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3;
+			SELECT pg_advisory_xact_lock(hashtext('sealed office'))`,
 	}
 	sqlite = &dialect{
 		driver:    "sqlite",
-		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT"),
+		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID"),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter: func(int) string { return "?" },
+		among: func(positions []int64) (string, any) {
+			array, _ := json.Marshal(positions) // integers always encode
+			return `position IN (SELECT value FROM json_each($1))`, string(array)
+		},
 	}
 )
 
@@ -61,6 +81,14 @@ type Books struct {
 	dialect *dialect
 	writer  *sql.DB // apart from the readers, so that no crowd of queries holds up following
 	readers *sql.DB
+	prober  *sql.DB // apart too, so that no crowd passes for a database that hangs
+	ledger  digest.Hash
+
+	reading   *semaphore.Weighted // the readers' connections
+	writing   sync.Mutex
+	fault     atomic.Pointer[error]     // the first that was ErrUnsound
+	probed    atomic.Pointer[time.Time] // when the database last passed a probe
+	unchecked uint64                    // the last position that had a row of version 1 when the books were opened
 
 	mu       sync.Mutex
 	position uint64
@@ -72,14 +100,15 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
-	b := &Books{advanced: make(chan struct{})}
+	b := &Books{ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), advanced: make(chan struct{})}
 	if err := b.connect(database); err != nil {
 		return nil, code.BadConfig.Errorf("database: %v", err)
 	}
-	if err := b.resume(ctx, ledger); err != nil {
+	if err := b.resume(ctx); err != nil {
 		b.Close()
-		return nil, code.BadConfig.Errorf("database: %v", err)
+		return nil, code.BadConfig.Errorf("database: %s", strings.TrimPrefix(err.Error(), "database: "))
 	}
+	b.probed.Store(new(time.Now()))
 	return b, nil
 }
 
@@ -104,7 +133,11 @@ func (b *Books) connect(database string) (err error) {
 	if err != nil {
 		return errors.Join(err, b.writer.Close())
 	}
-	b.readers.SetMaxOpenConns(2 * scanners)
+	b.prober, err = sql.Open(b.dialect.driver, forReaders)
+	if err != nil {
+		return errors.Join(err, b.readers.Close(), b.writer.Close())
+	}
+	b.prober.SetMaxOpenConns(2)
 	b.readers.SetMaxIdleConns(2 * scanners)
 	return nil
 }
@@ -126,58 +159,61 @@ func createPrivate(path string) (string, error) {
 	return path, nil
 }
 
-func (b *Books) resume(ctx context.Context, ledger digest.Hash) error {
-	return b.transact(ctx, func(tx *sql.Tx) error {
-		// PostgreSQL may still be committing for an office that was killed. The lock waits for that.
-		if b.dialect == postgres {
-			if _, err := tx.ExecContext(ctx, `SELECT pg_advisory_xact_lock(hashtext('sealed office'))`); err != nil {
-				return err
-			}
-		}
-		if err := b.create(ctx, tx, ledger); err != nil {
+// openSilence is maxSilence while the books are opened. A migration builds an index in one statement.
+const openSilence = 24 * time.Hour
+
+func (b *Books) resume(ctx context.Context) error {
+	return b.transact(ctx, b.writer, openSilence, func(v *view) error {
+		if err := v.create(b.ledger[:]); err != nil {
 			return err
 		}
-		var version int
-		var kept []byte
-		err := tx.QueryRowContext(ctx, `UPDATE office SET version = version RETURNING version, ledger, position`).Scan(&version, &kept, &b.position)
+		var h head
+		err := v.tx.QueryRowContext(v.ctx, `UPDATE office SET version = version RETURNING version, ledger, position`).Scan(&h.version, &h.ledger, &h.position)
 		switch {
 		case err != nil:
-			return err
-		case version != schemaVersion:
-			return fmt.Errorf("its schema has version %d, but this build reads %d; use a matching build", version, schemaVersion)
-		case !bytes.Equal(kept, ledger[:]):
-			return errors.New("it holds another ledger's books; give each ledger its own")
+		case h.version != 1 && h.version != schemaVersion:
+			err = fmt.Errorf("its schema has version %d, but this build reads up to %d; use a matching build", h.version, schemaVersion)
+		case !bytes.Equal(h.ledger, b.ledger[:]):
+			err = errors.New("it holds another ledger's books; give each ledger its own")
+		case h.version == 1:
+			err = v.migrate(h.ledger, h.position)
 		}
-		return nil
+		if err != nil {
+			return err
+		}
+		if err := v.checkHead(b.ledger[:], 0); err != nil {
+			return err
+		}
+		b.position, b.unchecked = uint64(v.head.position), uint64(v.head.unchecked)
+		return v.checkTotal()
 	})
 }
 
-func (b *Books) create(ctx context.Context, tx *sql.Tx, ledger digest.Hash) error {
+func (v *view) create(ledger []byte) error {
 	var exists bool
-	if err := tx.QueryRowContext(ctx, b.dialect.hasSchema).Scan(&exists); err != nil || exists {
+	if err := v.tx.QueryRowContext(v.ctx, v.dialect.hasSchema).Scan(&exists); err != nil || exists {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, b.dialect.types.Replace(schema)); err != nil {
+	if err := v.exec(v.dialect.types.Replace(schema)); err != nil {
 		return err
 	}
-	_, err := tx.ExecContext(ctx, `INSERT INTO office VALUES ($1, $2, 0)`, schemaVersion, ledger[:])
+	return v.exec(`INSERT INTO office VALUES ($1, $2, $3, $4, $5, $6)`, appendValues(nil, &head{version: schemaVersion, ledger: ledger})...)
+}
+
+// checkTotal notices rows that are missing together with their part of the sums, as in a file that was copied while it was written.
+func (v *view) checkTotal() error {
+	var sum, total int64
+	err := v.query(`SELECT sum FROM sums WHERE list <> $1`, []any{totalList.name}, []any{&sum}, func() { total = plus(total, sum) })
+	if err == nil && total != v.head.total {
+		return v.damaged("sums does not add up to the total in office")
+	}
 	return err
 }
 
-func (b *Books) transact(ctx context.Context, do func(*sql.Tx) error) error {
-	tx, err := b.writer.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	defer tx.Rollback()
-	if err := do(tx); err != nil {
-		return err
-	}
-	return tx.Commit()
-}
-
 // Close releases the database.
-func (b *Books) Close() error { return errors.Join(b.readers.Close(), b.writer.Close()) }
+func (b *Books) Close() error {
+	return errors.Join(b.prober.Close(), b.readers.Close(), b.writer.Close())
+}
 
 // Position returns that of the last trade in the books.
 func (b *Books) Position() uint64 {
@@ -198,8 +234,9 @@ func (b *Books) advance(position uint64) {
 	b.position, b.advanced = position, make(chan struct{})
 }
 
-// Await returns once the books hold every trade up to a position.
+// Await returns once the books hold every trade up to a position, and no row is unchecked.
 func (b *Books) Await(ctx context.Context, through uint64) error {
+	through = max(through, b.unchecked)
 	for {
 		position, advanced := b.watch()
 		if position >= through {
@@ -211,20 +248,4 @@ func (b *Books) Await(ctx context.Context, through uint64) error {
 			return code.Unavailable.Errorf("the office has reached position %d of %d, so its answer would be short; try again later", position, through)
 		}
 	}
-}
-
-// query scans each row into the same fields, and then calls each.
-func (b *Books) query(ctx context.Context, query string, args, fields []any, each func()) error {
-	rows, err := b.readers.QueryContext(ctx, query, args...)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for rows.Next() {
-		if err := rows.Scan(fields...); err != nil {
-			return err
-		}
-		each()
-	}
-	return rows.Err()
 }

@@ -237,11 +237,12 @@ func TestStatementsAndCorrectionsAgreeWithTheRules(t *testing.T) {
 			if !billed.equal(then.cells(p)) {
 				t.Errorf("%+v: the statement is wrong", p)
 			}
-			must(t, b.Corrections(t.Context(), p, b.Position(), func(c *office.Correction) error {
+			_, err := b.Corrections(t.Context(), p, b.Position(), func(c *office.Correction) error {
 				billed.sell(c.Seller, c.Buyer, p.From, false, big.NewInt(c.Wh), c.Due.Billionths.Big())
 				summary.Corrections--
 				return nil
-			}))
+			})
+			must(t, err)
 			today := now.cells(p)
 			for _, c := range []cells{billed, today} { // one-sided trades are not billed, and so correct nothing
 				maps.DeleteFunc(c, func(key string, _ *big.Int) bool {

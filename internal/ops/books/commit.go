@@ -1,152 +1,266 @@
 package books
 
 import (
+	"cmp"
 	"context"
-	"database/sql"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"strings"
-	"time"
 
-	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
 )
 
-// A row has the values of a table's columns, in the schema's order.
-type row []any
-
-// A posting is what one trade adds to the tables. Of all that a member writes, only
-// names from the roster and bounded integers get here, so no body can fail a transaction.
-type posting struct {
-	position uint64
-	kind     energy.Kind
-	deal     deal.ID
-	to       string
-	ends     bool
-
-	trade  row
-	detail row // for the table of its kind, if that has one
+// An edit is a transaction that writes. It moves each list's sum by what it adds and
+// removes, and never computes one from the tables, so no later write covers up damage.
+type edit struct {
+	*view
+	changes map[list]int64
 }
 
-var detailTables = map[energy.Kind]string{deal.KindDeal: "deals", energy.KindEnergy: "one_sided", deal.KindVoid: "voids"}
-
-func newPosting(t *client.Trade, v *deal.Verdict) *posting {
-	p := &posting{position: t.Position, kind: v.Kind, deal: v.Deal, to: v.To, ends: v.Ends}
-	position, id := int64(t.Position), t.ID // a slice of t.ID would keep the body alive
-	var dealID any
-	if v.Terms != nil {
-		dealID = p.deal[:]
+// write runs an edit of tables that stand where this office left them.
+func (b *Books) write(ctx context.Context, do func(*edit) error) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	position := int64(b.Position())
+	err := b.transact(ctx, b.writer, maxSilence, func(v *view) error {
+		if err := v.checkHead(b.ledger[:], position); err != nil {
+			return err
+		}
+		if v.head.position != position {
+			return code.BadConfig.Errorf("database: its position has changed, so another office writes to it; run one office, and start it again")
+		}
+		e := &edit{v, make(map[list]int64)}
+		if err := do(e); err != nil {
+			return err
+		}
+		position = e.head.position
+		return e.storeSums()
+	})
+	if err == nil {
+		b.advance(uint64(position))
 	}
-	p.trade = row{position, id[:], t.Time.UnixMilli(), string(v.Kind), orNull(string(v.Refusal)), orNull(v.Author), orNull(v.To), dealID}
-	sale := func(price int64, wh uint64, start, end time.Time, seller, buyer string) row {
-		return row{position, price, int64(wh), start.Unix(), end.Unix(), classOf(end.Unix() - start.Unix()), seller, buyer}
-	}
-	switch d, e := v.Terms, v.Trade; v.Kind {
-	case deal.KindDeal:
-		p.detail = append(sale(d.Price, d.AmountWh, d.Start, d.End, d.Seller, d.Buyer), dealID)
-	case energy.KindEnergy:
-		p.detail = sale(e.Price, e.AmountWh, e.Start, e.End, v.Seller, v.Buyer)
-	case deal.KindVoid:
-		p.detail = row{position, dealID, v.To, []byte(v.Reason)} // PostgreSQL's text cannot hold a NUL
-	}
-	return p
-}
-
-func orNull(text string) any {
-	if text == "" {
-		return nil
-	}
-	return text
-}
-
-// classOf rounds a delivery's seconds up to 15 minutes times a power of four. The sales of one class that
-// overlap a time start at most that long before it, so an index on class and start finds them in one range.
-func classOf(seconds int64) int64 {
-	class := int64(15 * 60)
-	for class < seconds {
-		class *= 4
-	}
-	return class
+	return err
 }
 
 // commit adds consecutive trades and moves the position past them, in one transaction.
 func (b *Books) commit(ctx context.Context, batch []*posting) error {
-	first, last := batch[0].position, batch[len(batch)-1].position
-	err := b.transact(ctx, func(tx *sql.Tx) error {
-		moved, err := tx.ExecContext(ctx, `UPDATE office SET position = $1 WHERE position = $2`, int64(last), int64(first-1))
-		if err != nil {
-			return err
-		}
-		if n, _ := moved.RowsAffected(); n != 1 {
-			return code.BadConfig.Errorf("database: its position has changed, so another office writes to it or it was restored; run one office, and start it again")
-		}
-		tables, err := rowsOf(ctx, tx, batch)
-		for table, rows := range tables {
-			if err == nil {
-				err = b.insert(ctx, tx, table, rows)
+	first, last := batch[0].trade.position, batch[len(batch)-1].trade.position
+	err := b.write(ctx, func(e *edit) error {
+		if e.head.unchecked > 0 {
+			if err := e.replaceUnchecked(batch); err != nil {
+				return err
 			}
 		}
-		return err
+		if err := e.post(batch); err != nil {
+			return err
+		}
+		e.head.position = last
+		if last >= e.head.unchecked {
+			e.head.unchecked = 0
+		}
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("adding trades %d to %d: %w", first, last, err)
 	}
-	b.advance(last)
 	return nil
 }
 
-// rowsOf returns the rows for each table, by position.
-func rowsOf(ctx context.Context, tx *sql.Tx, batch []*posting) (map[string][]row, error) {
+// post adds the rows of some trades, which are in order.
+func (e *edit) post(batch []*posting) error {
 	tables := make(map[string][]row)
-	sentVoid := make(map[deal.ID]string) // to whom the batch's last void of a deal went
+	add := func(r row) { tables[r.table()] = append(tables[r.table()], r) }
+	voids := make(knownVoids)
 	for _, p := range batch {
-		tables["trades"] = append(tables["trades"], p.trade)
-		if table := detailTables[p.kind]; table != "" {
-			tables[table] = append(tables[table], p.detail)
-		}
-		ends := p.ends
-		if p.kind == deal.KindVoid && !ends {
-			err := tx.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM voids WHERE deal = $1 AND sent_to <> $2)`, p.deal[:], p.to).Scan(&ends)
+		add(&p.trade)
+		end := ending{deal: p.trade.deal, kind: p.trade.kind, delivery: p.sale.delivery}
+		switch energy.Kind(p.trade.kind) {
+		case deal.KindDeal, energy.KindEnergy:
+			add(&p.sale)
+		case deal.KindVoid:
+			sent := void{position: p.trade.position, deal: p.trade.deal, reason: []byte(p.reason), sentTo: string(p.trade.counterparty), delivery: p.sale.delivery}
+			add(&sent)
+			var err error
+			end.position, err = voids.add(e.view, sent)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			earlier, sent := sentVoid[p.deal]
-			ends = ends || sent && earlier != p.to
-			sentVoid[p.deal] = p.to
 		}
-		if ends {
-			tables["endings"] = append(tables["endings"], row{int64(p.position), p.deal[:], string(p.kind)})
+		if p.ends {
+			end.position = p.trade.position
+		}
+		if end.position != 0 {
+			add(new(end))
 		}
 	}
-	return tables, nil
+	for _, rows := range tables {
+		if err := e.insert(rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// knownVoids are those of the deliveries that an edit has read, with its own, by deal.
+type knownVoids map[delivery]map[string][]void
+
+// add returns the position by which this void and another have told both parties, or zero if they have not.
+func (k knownVoids) add(v *view, sent void) (int64, error) {
+	ofDeal := k[sent.delivery]
+	if ofDeal == nil {
+		ofDeal = make(map[string][]void)
+		k[sent.delivery] = ofDeal
+		var stored void
+		err := v.deliveredAt(&stored, sent.delivery, func() { ofDeal[string(stored.deal)] = append(ofDeal[string(stored.deal)], stored) })
+		if err != nil {
+			return 0, err
+		}
+	}
+	var bothTold int64
+	for _, other := range ofDeal[string(sent.deal)] {
+		if other.sentTo != sent.sentTo {
+			bothTold = min(cmp.Or(bothTold, math.MaxInt64), max(other.position, sent.position))
+		}
+	}
+	ofDeal[string(sent.deal)] = append(ofDeal[string(sent.deal)], sent)
+	return bothTold, nil
+}
+
+// insert adds rows of one table, in order. In a table that has each deal once, a deal's first row stays.
+// Two indexes see to that, so that a deal counts once even if one of them is damaged.
+func (e *edit) insert(rows []row) error {
+	table, clause := rows[0].table(), ""
+	if table == "deals" || table == "endings" {
+		clause = " ON CONFLICT DO NOTHING"
+	}
+	added, err := e.insertMany(table, clause, len(rows), func(args []any, i int) []any { return appendValues(args, rows[i]) })
+	for i := 0; err == nil && i < len(rows); i++ {
+		if added == len(rows) {
+			e.count(rows[i], 1)
+		} else if i%maxInsert == 0 {
+			err = e.sortOut(rows[i:min(i+maxInsert, len(rows))])
+		}
+	}
+	return err
+}
+
+// sortOut counts those of some rows that their table has taken, and has each of the others meet the row that kept it out.
+func (e *edit) sortOut(rows []row) error {
+	var position int64
+	taken := make(map[int64]bool)
+	bounds := []any{positionOf(rows[0]), positionOf(rows[len(rows)-1])}
+	err := e.query(`SELECT position FROM `+rows[0].table()+` WHERE position BETWEEN $1 AND $2`, bounds, []any{&position}, func() { taken[position] = true })
+	for i := 0; err == nil && i < len(rows); i++ {
+		// Up to the head's position, the row that is there may be an older one.
+		if position := positionOf(rows[i]); taken[position] && position > e.head.position {
+			e.count(rows[i], 1)
+		} else {
+			err = e.displace(rows[i])
+		}
+	}
+	return err
+}
+
+// displace puts a deal's row in the place of the one that its table has, if that has a later position.
+// Only a trade that was written off and has returned can come before a row that is there already.
+func (e *edit) displace(r row) error {
+	var rival row
+	var id []byte
+	switch r := r.(type) {
+	case *sale:
+		rival, id = new(sale), r.deal
+	case *ending:
+		rival, id = new(ending), r.deal
+	}
+	reader := *e.view
+	reader.trusting = e.head.unchecked > 0
+	_, err := reader.rows(rival, `deal = $1`, []any{id}, func() {})
+	switch position := positionOf(rival); {
+	case err != nil:
+		return err
+	case position == 0:
+		return e.damaged("the indexes of %s disagree about the deal of trade %d", r.table(), positionOf(r))
+	case position <= positionOf(r):
+		return nil
+	}
+	if err := e.remove(rival); err != nil {
+		return err
+	}
+	e.count(r, 1)
+	_, err = e.insertMany(r.table(), "", 1, func(args []any, _ int) []any { return appendValues(args, r) })
+	return err
+}
+
+func (e *edit) remove(r row) error {
+	if positionOf(r) <= e.head.position { // a later one is unchecked, and in no sum
+		e.count(r, -1)
+	}
+	return e.exec(`DELETE FROM `+r.table()+` WHERE position = $1`, positionOf(r))
+}
+
+// count adds a row to the sums of its lists, or with a sign of -1 takes it out.
+func (e *edit) count(r row, sign int64) {
+	r.enter(checksumOf(r.fields()...), func(l list, term int64) { e.changes[l] = plus(e.changes[l], sign*term) })
+}
+
+func (e *edit) storeSums() error {
+	var total int64
+	for _, change := range e.changes {
+		total = plus(total, change)
+	}
+	e.changes[totalList], e.head.total = total, plus(e.head.total, total)
+	lists := slices.SortedFunc(maps.Keys(e.changes), func(a, b list) int { // near the key's order, so that few pages are in use at once
+		return cmp.Or(cmp.Compare(a.major, b.major), cmp.Compare(a.minor, b.minor), strings.Compare(a.member, b.member))
+	})
+	clause := fmt.Sprint(" ON CONFLICT (list, major, member, minor) DO UPDATE SET sum = (sums.sum + excluded.sum) % ", int64(modulus))
+	_, err := e.insertMany("sums", clause, len(lists), func(args []any, i int) []any {
+		l := lists[i]
+		return append(args, l.name, l.major, l.member, l.minor, e.changes[l])
+	})
+	if err != nil {
+		return err
+	}
+	return e.storeHead()
+}
+
+func (v *view) storeHead() error {
+	return v.exec(`UPDATE office SET version = $1, ledger = $2, position = $3, unchecked = $4, total = $5, checksum = $6`, appendValues(nil, &v.head)...)
 }
 
 // maxInsert is the most rows in one statement. The rest go in quarters of that, so that few statements are ever prepared.
 const maxInsert = 256
 
-// insert adds rows in order. In a table that has each deal once, a deal's first row stays.
-func (b *Books) insert(ctx context.Context, tx *sql.Tx, table string, rows []row) error {
-	var args []any
-	for size := maxInsert; len(rows) > 0; size /= 4 {
-		if len(rows) < size {
+// insertMany adds so many rows in order, and returns how many of them the table took.
+func (v *view) insertMany(table, clause string, count int, appendRow func(args []any, i int) []any) (added int, _ error) {
+	args := appendRow(nil, 0)
+	columns := len(args)
+	for size, done := maxInsert, 0; done < count; size /= 4 {
+		if count-done < size {
 			continue
 		}
-		statement, err := tx.PrepareContext(ctx, b.dialect.insertion(table, size, len(rows[0])))
+		statement, err := v.tx.PrepareContext(v.ctx, v.dialect.insertion(table, size, columns)+clause)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		for ; len(rows) >= size; rows = rows[size:] {
+		for ; count-done >= size; done += size {
 			args = args[:0]
-			for _, r := range rows[:size] {
-				args = append(args, r...)
+			for i := range size {
+				args = appendRow(args, done+i)
 			}
-			if _, err := statement.ExecContext(ctx, args...); err != nil {
-				return err
+			result, err := statement.ExecContext(v.ctx, args...)
+			if err != nil {
+				return 0, err
 			}
+			taken, _ := result.RowsAffected() // neither driver fails here
+			added += int(taken)
+			v.progress()
 		}
 	}
-	return nil
+	return added, nil
 }
 
 func (d *dialect) insertion(table string, rows, columns int) string {
@@ -157,9 +271,5 @@ func (d *dialect) insertion(table string, rows, columns int) string {
 		}
 		tuples[r] = "(" + strings.Join(parameters, ",") + ")"
 	}
-	text := "INSERT INTO " + table + " VALUES " + strings.Join(tuples, ",")
-	if table == "deals" || table == "endings" {
-		text += " ON CONFLICT (deal) DO NOTHING"
-	}
-	return text
+	return "INSERT INTO " + table + " VALUES " + strings.Join(tuples, ",")
 }

@@ -1,62 +1,125 @@
 package books
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/office"
 )
 
-// correctionsQuery finds, from the position $1 to $2, the endings of deals that were accepted by $4, and the new deals
-// that still stand at $5. It keeps to those that overlap a period, and to the member $3 if that is not empty.
-// One of the two conditions below completes it.
-const correctionsQuery = `
-SELECT e.position, e.kind, d.deal, ` + saleColumns + ` FROM endings AS e CROSS JOIN deals AS d
-WHERE e.position BETWEEN $1 AND $2 AND d.deal = e.deal AND d.position <= $4 AND ` + concerned + `
-UNION ALL
-SELECT d.position, 'deal', d.deal, ` + saleColumns + ` FROM deals AS d
-WHERE NOT EXISTS (SELECT 1 FROM endings AS e WHERE e.deal = d.deal AND e.position <= $5) AND ` + concerned
+// A review is the search for what later trades change in a period that was closed.
+type review struct {
+	period        span
+	member        string // the only one that it is for, if any
+	asOf, through int64
+	summary       office.Summary
+}
 
-const (
-	concerned   = `d.end_s > $6 AND d.start_s < $7 AND CAST($3 AS text) IN ('', d.seller, d.buyer)`
-	ofAnyMember = ` AND d.position BETWEEN $1 AND $2 ORDER BY 1`
-	ofOneMember = ` AND d.position IN (` + ownTrades + `) ORDER BY 1`
-)
-
-// correctionsBits gives the positions that one query covers. No connection is held while a caller takes its results.
-const correctionsBits = 16
-
-// Corrections gives each the changes that the trades after a period's AsOf, and up to through, make to that period.
-func (b *Books) Corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) error {
+// Corrections gives each the changes that the trades after a period's AsOf, and up to through, make to that period's deals.
+func (b *Books) Corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
 	asOf, err := closedAt(p, through)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	period, query := span{p.From.Unix(), p.To.Unix()}, correctionsQuery+ofAnyMember
-	if p.Member != "" {
-		query = correctionsQuery + ofOneMember
+	r := &review{span{p.From.Unix(), p.To.Unix()}, p.Member, int64(asOf), int64(through), office.Summary{AsOf: asOf}}
+	if err := b.read(ctx, func(v *view) error { return v.leftOut(r.countLeftOut) }); err != nil {
+		return nil, err
 	}
-	for first, last := range stretches(asOf, through, correctionsBits) {
-		var page []office.Correction
-		var c office.Correction
-		var sold sale
-		var id []byte
-		args := []any{first, last, p.Member, int64(asOf), int64(through), period.from, period.to}
-		err := b.query(ctx, query, args, append([]any{&c.Position, &c.Kind, &id}, sold.fields()...), func() {
-			copy(c.Deal[:], id)
-			c.Seller, c.Buyer, c.Wh = sold.seller, sold.buyer, sold.within(period)
-			if c.Kind != deal.KindDeal {
-				c.Wh = -c.Wh
-			}
-			c.Due = sold.valueOf(c.Wh)
-			page = append(page, c)
+	for first, last := range stretches(asOf, through, runBits) {
+		var page []office.Correction // so that no connection is held while a caller takes its results
+		err := b.read(ctx, func(v *view) (err error) {
+			page, err = r.between(v, first, last)
+			return err
 		})
 		for i := 0; err == nil && i < len(page); i++ {
 			err = each(&page[i])
 		}
 		if err != nil {
-			return err
+			return nil, err
+		}
+		r.summary.Corrections += uint64(len(page))
+	}
+	return &r.summary, nil
+}
+
+func (r *review) countLeftOut(position uint64, kind energy.Kind) {
+	switch lost, closed := kind == energy.KindWrittenOff, int64(position) <= r.asOf; {
+	case lost && closed:
+		r.summary.Lost++
+	case lost && int64(position) <= r.through:
+		r.summary.LostSince++
+	case closed:
+		r.summary.Refused++
+	}
+}
+
+func (r *review) concerns(sold *sale) bool {
+	return sold.overlaps(r.period) && (r.member == "" || r.member == sold.seller || r.member == sold.buyer)
+}
+
+// between returns the corrections from one position to another of the same list: the
+// new deals that still stand, and the endings of deals that were accepted before the period was closed.
+func (r *review) between(v *view, first, last int64) (page []office.Correction, _ error) {
+	correct := func(position int64, kind energy.Kind, sold *sale, wh int64) {
+		page = append(page, office.Correction{
+			Position: uint64(position), Kind: kind, Deal: deal.ID(sold.deal), Seller: sold.seller, Buyer: sold.buyer, Wh: wh, Due: sold.valueOf(wh),
+		})
+	}
+	sales, err := r.newSales(v, first, last)
+	if err != nil {
+		return nil, err
+	}
+	for _, sold := range sales {
+		switch endedBy, err := v.endedBy(&sold, r.through); {
+		case err != nil:
+			return nil, err
+		case sold.oneSided:
+			r.summary.OneSidedSince++
+		case endedBy == 0:
+			correct(sold.position, deal.KindDeal, &sold, sold.within(r.period))
 		}
 	}
-	return nil
+	var e ending
+	var endings []ending
+	err = v.added(&e, first, last, func() {
+		if e.start < r.period.to && e.start+e.class > r.period.from {
+			endings = append(endings, e)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range endings {
+		sold, err := v.endedDeal(&e)
+		if err != nil {
+			return nil, err
+		}
+		if sold.position != 0 && sold.position <= r.asOf && r.concerns(&sold) {
+			correct(e.position, energy.Kind(e.kind), &sold, -sold.within(r.period))
+		}
+	}
+	slices.SortFunc(page, func(a, b office.Correction) int { return cmp.Compare(a.Position, b.Position) })
+	return page, nil
+}
+
+func (r *review) newSales(v *view, first, last int64) (sales []sale, err error) {
+	keep := func(sold *sale) error {
+		if r.concerns(sold) {
+			sales = append(sales, *sold)
+		}
+		return nil
+	}
+	if r.member != "" {
+		err = v.ownSales(r.member, first, last, keep)
+		return sales, err
+	}
+	for _, sold := range []*sale{{}, {oneSided: true}} {
+		if err := v.added(sold, first, last, func() { keep(sold) }); err != nil {
+			return nil, err
+		}
+	}
+	return sales, nil
 }

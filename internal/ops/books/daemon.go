@@ -4,12 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/stall"
 	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/storage/config"
 )
@@ -30,20 +33,43 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		return code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	defer listener.Close()
-	b, err := Open(ctx, c.Database, m.Ledger().ID())
-	if err != nil {
-		return err
-	}
-	defer b.Close()
 
+	var opened atomic.Pointer[Books] // the log and the monitor come first, since the database may keep the office waiting
 	caughtUp := func(ctx context.Context) error {
+		b := opened.Load()
+		if b == nil {
+			return code.Unavailable.Errorf("the office is opening its database")
+		}
 		end, err := m.End(ctx)
+		if err == nil {
+			err = b.Await(ctx, end-1)
+		}
 		if err != nil {
 			return err
 		}
-		return b.Await(ctx, end-1)
+		return b.probe(ctx)
+	}
+	waits := func() []stall.Wait {
+		if b := opened.Load(); b != nil && b.answering() {
+			return nil
+		}
+		return []stall.Wait{{For: "database", Detail: "it does not answer, is being migrated, or another session holds the office's lock"}}
 	}
 	return daemon.RunService(ctx, o, c.Monitor, caughtUp, func(log *slog.Logger, metrics *prometheus.Registry) error {
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		watching.Go(func() { stall.NewWatch(log, metrics).Run(ctx, waits) })
+		b, err := Open(ctx, c.Database, m.Ledger().ID())
+		if err != nil {
+			return err
+		}
+		defer b.Close()
+		opened.Store(b)
+		if b.unchecked > 0 {
+			log.Info("checking the rows of an earlier build against the ledger, and answering once that is done", "through", b.unchecked)
+		}
 		metrics.MustRegister(prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
 			func() float64 { return float64(b.Position()) }))

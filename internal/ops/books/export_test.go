@@ -20,7 +20,25 @@ func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []d
 
 // SkipTo moves empty books to a position, as if the trades before it concerned nobody.
 func (b *Books) SkipTo(position uint64) error {
-	b.advance(position)
-	_, err := b.writer.Exec(`UPDATE office SET position = $1`, position)
+	return b.write(context.Background(), func(e *edit) error {
+		e.head.position = int64(position)
+		return nil
+	})
+}
+
+// Exec changes the tables behind the office's back.
+func (b *Books) Exec(statements string) error {
+	_, err := b.writer.Exec(b.dialect.types.Replace(statements))
 	return err
+}
+
+func (b *Books) ForgetFault()    { b.fault.Store(nil) }
+func (b *Books) Answering() bool { return b.answering() }
+
+// WhileWriting calls do within a transaction that sends nothing more, as that of a dead machine does.
+func (b *Books) WhileWriting(ctx context.Context, do func()) error {
+	return b.transact(ctx, b.writer, openSilence, func(*view) error {
+		do()
+		return nil
+	})
 }

@@ -11,14 +11,16 @@ type span struct{ from, to int64 }
 
 // A sale is a row of deals or of one_sided.
 type sale struct {
+	oneSided      bool
+	position      int64
+	deal          []byte
 	seller, buyer string
 	price, wh     int64
-	start, end    int64
+	delivery
+	end int64
 }
 
-const saleColumns = "d.seller, d.buyer, d.price, d.amount_wh, d.start_s, d.end_s"
-
-func (s *sale) fields() []any { return []any{&s.seller, &s.buyer, &s.price, &s.wh, &s.start, &s.end} }
+func (s *sale) overlaps(w span) bool { return s.end > w.from && s.start < w.to }
 
 // before returns the whole Wh that are delivered before a time, at a steady rate.
 func (s *sale) before(t int64) int64 {

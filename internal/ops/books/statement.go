@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/office"
 )
@@ -96,7 +95,7 @@ func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, 
 	}
 	t := &tally{books: b, period: span{p.From.Unix(), p.To.Unix()}, asOf: int64(asOf), member: p.Member}
 	t.interval = cmp.Or(int64(p.Interval/time.Second), t.period.to-t.period.from)
-	t.classes, err = b.saleClasses(ctx)
+	err = b.read(ctx, t.findClasses)
 	switch {
 	case err != nil:
 	case p.Member != "":
@@ -109,98 +108,104 @@ func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, 
 	if err != nil {
 		return nil, err
 	}
-	return b.summarize(ctx, p, asOf, through)
+	return b.Corrections(ctx, p, through, func(*office.Correction) error { return nil })
 }
 
-func (b *Books) summarize(ctx context.Context, p office.Period, asOf, through uint64) (*office.Summary, error) {
-	const leftOut = `SELECT kind, count(*) FROM trades WHERE kind IN ('refused', 'malformed', 'written_off') AND position <= $1 GROUP BY kind`
-	s := &office.Summary{AsOf: asOf}
-	var kind energy.Kind
-	var count uint64
-	err := b.query(ctx, leftOut, []any{int64(asOf)}, []any{&kind, &count}, func() {
-		if kind == energy.KindWrittenOff {
-			s.Lost = count
-		} else {
-			s.Refused += count
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return s, b.Corrections(ctx, p, through, func(*office.Correction) error {
-		s.Corrections++
-		return nil
-	})
-}
-
-var saleTables = map[bool]string{false: "deals", true: "one_sided"}
-
-func (b *Books) saleClasses(ctx context.Context) (classes []saleClass, _ error) {
-	for oneSided, table := range saleTables {
-		for class := (sql.NullInt64{Valid: true}); class.Valid; {
-			if err := b.readers.QueryRowContext(ctx, `SELECT min(class_s) FROM `+table+` WHERE class_s > $1`, class.Int64).Scan(&class); err != nil {
-				return nil, err
+// findClasses takes those that the sales or their sums have, so that neither can hide a class by itself.
+func (t *tally) findClasses(v *view) error {
+	for _, of := range []*sale{{}, {oneSided: true}} {
+		query := `SELECT min(class_s) FROM (SELECT min(class_s) AS class_s FROM ` + of.table() + ` WHERE class_s > $1
+			UNION ALL SELECT min(major) FROM sums WHERE list = $2 AND major > $1) AS least`
+		for last := int64(0); ; {
+			var class sql.NullInt64
+			if err := v.query(query, []any{last, of.table()}, []any{&class}, func() {}); err != nil {
+				return err
 			}
-			if class.Valid {
-				classes = append(classes, saleClass{oneSided, class.Int64})
+			if !class.Valid {
+				break
 			}
+			if class.Int64 <= last {
+				return v.damaged("an index of %s is out of order", of.table())
+			}
+			last = class.Int64
+			t.classes = append(t.classes, saleClass{of.oneSided, last})
 		}
 	}
-	return classes, nil
+	return nil
 }
 
 // post spreads a sale over the intervals of a window.
-func (t *tally) post(s sheet, w span, sold *sale, oneSided bool) {
+func (t *tally) post(s sheet, w span, sold *sale) {
 	first := w.from + max(sold.start-w.from, 0)/t.interval*t.interval
 	for start := first; start < min(sold.end, w.to); start += t.interval {
 		wh := sold.within(span{start, min(start+t.interval, w.to)})
 		if t.member != sold.buyer {
-			add(s.account(start, sold.seller, oneSided), office.Account{SoldWh: office.SumOf(wh), Due: sold.valueOf(wh)})
+			add(s.account(start, sold.seller, sold.oneSided), office.Account{SoldWh: office.SumOf(wh), Due: sold.valueOf(wh)})
 		}
 		if t.member != sold.seller {
-			add(s.account(start, sold.buyer, oneSided), office.Account{BoughtWh: office.SumOf(wh), Due: sold.valueOf(-wh)})
+			add(s.account(start, sold.buyer, sold.oneSided), office.Account{BoughtWh: office.SumOf(wh), Due: sold.valueOf(-wh)})
 		}
 	}
 }
 
-// scan posts the sales that count, that end after a window's start, and that meet a condition on three parameters.
-func (t *tally) scan(ctx context.Context, s sheet, w span, oneSided bool, condition string, args ...any) error {
-	standing := `deals AS d LEFT JOIN endings AS e ON e.deal = d.deal AND e.position <= $4 WHERE e.deal IS NULL AND`
-	if oneSided {
-		standing = `one_sided AS d WHERE`
-	}
-	// Adding zero keeps SQLite from bounding its index by the window, where the condition has a tighter bound.
-	query := `SELECT ` + saleColumns + ` FROM ` + standing + ` d.position <= $4 AND end_s > $5 AND start_s + 0 < $6 AND ` + condition
-	var sold sale
-	return t.books.query(ctx, query, append(args, t.asOf, w.from, w.to), sold.fields(), func() { t.post(s, w, &sold, oneSided) })
-}
-
-// scanStarts posts the sales that overlap a window and start within a span.
+// scanStarts posts the sales that count, that overlap a window, and that start within a span.
 func (t *tally) scanStarts(ctx context.Context, s sheet, w, starts span) error {
-	for _, c := range t.classes {
-		condition := `class_s = $1 AND start_s >= $2 AND start_s < $3`
-		if t.books.dialect == sqlite { // it would fetch the rows in the index's order, and so each page again and again
-			condition = `d.position IN (SELECT position FROM ` + saleTables[c.oneSided] + ` WHERE ` + condition + `)`
+	return t.books.read(ctx, func(v *view) (err error) {
+		for i := 0; err == nil && i < len(t.classes); i++ {
+			c := t.classes[i]
+			err = t.scanClass(v, s, w, c, span{max(starts.from, w.from-c.seconds+1), starts.to})
 		}
-		err := t.scan(ctx, s, w, c.oneSided, condition, c.seconds, max(starts.from, w.from-c.seconds+1), starts.to)
-		if err != nil {
+		return err
+	})
+}
+
+func (t *tally) scanClass(v *view, s sheet, w span, c saleClass, starts span) (err error) {
+	var ended map[string]int64
+	if !c.oneSided {
+		ended, err = v.endings(c.seconds, starts)
+	}
+	if err != nil {
+		return err
+	}
+	sold := sale{oneSided: c.oneSided}
+	return v.delivered(&sold, c.seconds, starts, func() {
+		endedBy, isEnded := ended[string(sold.deal)]
+		if sold.position <= t.asOf && sold.overlaps(w) && (!isEnded || endedBy > t.asOf) {
+			t.post(s, w, &sold)
+		}
+	})
+}
+
+// maxOwnLines bounds the lines of one member that a call holds in memory. A month of quarters fits.
+const maxOwnLines = 4096
+
+// oneMember goes by the member's own trades, so that its cost follows those.
+func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) error {
+	for from := t.period.from; from < t.period.to; from += maxOwnLines * t.interval {
+		s, w := make(sheet), span{from, min(from+maxOwnLines*t.interval, t.period.to)}
+		for first, last := range stretches(0, uint64(t.asOf), stretchBits) {
+			if err := t.books.read(ctx, func(v *view) error { return t.scanOwn(v, s, w, first, last) }); err != nil {
+				return err
+			}
+		}
+		if err := s.emit(each); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// oneMember goes by the member's own trades, so that its cost follows those.
-func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) error {
-	s := make(sheet)
-	for first, last := range stretches(0, uint64(t.asOf), stretchBits) {
-		for oneSided := range saleTables {
-			if err := t.scan(ctx, s, t.period, oneSided, `d.position IN (`+ownTrades+`)`, first, last, t.member); err != nil {
-				return err
-			}
+func (t *tally) scanOwn(v *view, s sheet, w span, first, last int64) error {
+	return v.ownSales(t.member, first, last, func(sold *sale) error {
+		if !sold.overlaps(w) {
+			return nil
 		}
-	}
-	return s.emit(each)
+		endedBy, err := v.endedBy(sold, t.asOf)
+		if err == nil && endedBy == 0 {
+			t.post(s, w, sold)
+		}
+		return err
+	})
 }
 
 // wholePeriod shares out the sales by their start, so that each is read once.

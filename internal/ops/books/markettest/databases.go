@@ -41,8 +41,12 @@ func dump(t testing.TB, database string) (lines []string) {
 	db, err := sql.Open(driver, database)
 	must(err)
 	defer db.Close()
-	for _, table := range []string{"office", "trades", "deals", "one_sided", "voids", "endings"} {
-		rows, err := db.Query("SELECT * FROM " + table + " ORDER BY position")
+	for _, table := range []string{"office", "trades", "deals", "one_sided", "voids", "endings", "sums"} {
+		order := " ORDER BY position"
+		if table == "sums" {
+			order = " WHERE sum <> 0 ORDER BY 1, 2, 3, 4" // a list that has lost its rows is like one that had none
+		}
+		rows, err := db.Query("SELECT * FROM " + table + order)
 		must(err)
 		columns, _ := rows.Columns()
 		values, fields := make([]any, len(columns)), make([]any, len(columns))

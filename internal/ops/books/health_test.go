@@ -1,0 +1,67 @@
+package books_test
+
+import (
+	"context"
+	"database/sql"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/ops/books"
+	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/office"
+)
+
+var discard = slog.New(slog.DiscardHandler)
+
+func TestADatabaseThatHangsEndsTheOffice(t *testing.T) {
+	t.Parallel()
+	database := markettest.Databases["PostgreSQL"](t)
+	b := open(t, database, markettest.New(t, names...))
+	db, err := sql.Open("pgx", database)
+	must(t, err)
+	defer db.Close()
+	tx, err := db.Begin()
+	must(t, err)
+	defer tx.Rollback()
+	_, err = tx.Exec("LOCK TABLE office")
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	if err := b.Watch(ctx, discard); !strings.Contains(err.Error(), "has not answered") || b.Answering() {
+		t.Errorf("the office ends with %v, and sends heartbeats: %v", err, b.Answering())
+	}
+}
+
+func TestADeadOfficesTransactionKeepsNoOtherOut(t *testing.T) {
+	t.Parallel()
+	m, database := markettest.New(t, names...), markettest.Databases["PostgreSQL"](t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	opened := false
+	err := open(t, database, m).WhileWriting(ctx, func() {
+		next, err := books.Open(ctx, database, m.Roster.Ledger)
+		must(t, err)
+		next.Close()
+		opened = true
+	})
+	if !opened || err == nil {
+		t.Errorf("the next office opened: %v; the dead one's transaction ended with %v", opened, err)
+	}
+}
+
+func TestAMembersYearByTheMinuteIsNotHeldWhole(t *testing.T) {
+	m, year := markettest.New(t, names...), days(time.January, 1, 12, 0)
+	terms := markettest.Terms("ann", "bob", 1_000_000)
+	terms.Start, terms.End, year.Interval, year.Member = year.From, year.To, time.Minute, "ann"
+	b := open(t, markettest.Databases["SQLite"](t), m, markettest.Number(1, m.Deal(terms))...)
+	allocations := testing.AllocsPerRun(1, func() {
+		if _, err := b.Statement(t.Context(), year, 1, func(*office.Line) error { return context.Canceled }); err != context.Canceled {
+			t.Errorf("no line came: %v", err)
+		}
+	})
+	if allocations > 50_000 {
+		t.Errorf("%v allocations came before the first of 525,600 lines", allocations)
+	}
+}

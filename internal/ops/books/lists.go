@@ -1,0 +1,274 @@
+package books
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
+)
+
+// A list is the rows that one range of an index should give. The table sums holds the sum of their
+// checksums, so whoever reads a whole list notices a row that is missing, doubled or not of it.
+type list struct {
+	name         string
+	major, minor int64
+	member       string
+}
+
+// modulus keeps the sum of two checksums within SQL's integers.
+const modulus = 1 << 62
+
+func plus(a, b int64) int64 { return (a + b) & (modulus - 1) }
+
+const (
+	// stretchBits is the shift with which the indexes by member begin. Were they by name first, each of 40,000 members would
+	// have a page of its own being filled, and a commit would write them all. The price is one look-up for each stretch.
+	stretchBits = 20
+	// runBits gives the positions of one list by position.
+	runBits = 16
+)
+
+var (
+	leftOutList = list{name: "left_out"}
+	// totalList repeats office.total, and so shows that the table of sums is of the same moment.
+	totalList = list{name: "total"}
+)
+
+func ofMember(name string, position int64) list {
+	return list{name: "member", major: position >> stretchBits, member: name}
+}
+
+func byDelivery(of row, d delivery) list {
+	return list{name: of.table(), major: d.class, minor: d.start}
+}
+func byPosition(of row, position int64) list {
+	return list{name: of.table(), minor: position >> runBits}
+}
+
+// stretches cuts the positions after one and up to another wherever their bits from the given one up change.
+func stretches(after, through uint64, bits int) iter.Seq2[int64, int64] {
+	return func(yield func(first, last int64) bool) {
+		for after < through {
+			first := after + 1
+			after = min(first|(1<<bits-1), through)
+			if !yield(int64(first), int64(after)) {
+				return
+			}
+		}
+	}
+}
+
+// checkSum fails unless what was read adds up to the sums of the lists from the first, up to the one with a given minor.
+func (v *view) checkSum(read int64, first list, lastMinor int64) error {
+	const query = `SELECT sum FROM sums WHERE list = $1 AND major = $2 AND member = $3 AND minor BETWEEN $4 AND $5`
+	var sum, written int64
+	err := v.query(query, []any{first.name, first.major, first.member, first.minor, lastMinor}, []any{&sum}, func() { written = plus(written, sum) })
+	if err == nil && read != written {
+		return v.damaged("the rows of the list %s are not all those that were written", first.name)
+	}
+	return err
+}
+
+// delivered reads into r each row of its table whose delivery is of a class, and starts within a span.
+func (v *view) delivered(r row, class int64, starts span, each func()) error {
+	condition := `class_s = $1 AND start_s >= $2 AND start_s < $3`
+	if v.dialect == sqlite { // it would fetch the rows in the index's order, and so each page again and again
+		condition = `position IN (SELECT position FROM ` + r.table() + ` WHERE ` + condition + `)`
+	}
+	sum, err := v.rows(r, condition, []any{class, starts.from, starts.to}, each)
+	if err != nil {
+		return err
+	}
+	return v.checkSum(sum, byDelivery(r, delivery{class, starts.from}), starts.to-1)
+}
+
+// deliveredAt is delivered for one class and start.
+func (v *view) deliveredAt(r row, d delivery, each func()) error {
+	return v.delivered(r, d.class, span{d.start, d.start + 1}, each)
+}
+
+// added reads into r each row of its table from one position to another of the same list.
+func (v *view) added(r row, first, last int64, each func()) error {
+	whole := byPosition(r, first)
+	sum, err := v.rows(r, `position >= $1 AND position < $2`, []any{whole.minor << runBits, (whole.minor + 1) << runBits}, func() {
+		if position := positionOf(r); position >= first && position <= last {
+			each()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return v.checkSum(sum, whole, whole.minor)
+}
+
+// leftOut gives each the trades that count for nothing.
+func (v *view) leftOut(each func(position uint64, kind energy.Kind)) error {
+	var position, sum int64
+	var kind string
+	err := v.query(`SELECT position, kind FROM trades WHERE kind IN ('refused', 'malformed', 'written_off')`, nil, []any{&position, &kind}, func() {
+		sum = plus(sum, checksumOf(&position, &kind))
+		each(uint64(position), energy.Kind(kind))
+	})
+	if err != nil {
+		return err
+	}
+	return v.checkSum(sum, leftOutList, 0)
+}
+
+// ownPositions returns those of a member's trades, in order, from one position to another of the same stretch.
+func (v *view) ownPositions(member string, first, last int64) (own []int64, _ error) {
+	const inStretch = `SELECT position FROM trades WHERE position >> 20 = $1`
+	var position, sum int64
+	whole := ofMember(member, first)
+	err := v.query(inStretch+` AND author = $2 UNION ALL `+inStretch+` AND counterparty = $2`, []any{whole.major, member}, []any{&position}, func() {
+		sum = plus(sum, checksumOf(&position))
+		if position >= first && position <= last {
+			own = append(own, position)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(own)
+	return slices.Compact(own), v.checkSum(sum, whole, 0)
+}
+
+// rowsAt returns the rows that a table has at some positions. blank says which table that is.
+func rowsAt[R any, P interface {
+	*R
+	row
+}](v *view, blank R, positions []int64) (map[int64]R, error) {
+	found := make(map[int64]R, len(positions))
+	if len(positions) == 0 {
+		return found, nil
+	}
+	condition, argument := v.dialect.among(positions)
+	_, err := v.rows(P(&blank), condition, []any{argument}, func() { found[positionOf(P(&blank))] = blank })
+	return found, err
+}
+
+// tradesAt returns the trades at some positions that the books have reached.
+func (v *view) tradesAt(positions ...int64) ([]trade, error) {
+	found, err := rowsAt(v, trade{}, positions)
+	if err != nil {
+		return nil, err
+	}
+	trades := make([]trade, len(positions))
+	for i, position := range positions {
+		trades[i] = found[position]
+		if trades[i].position == 0 {
+			return nil, v.damaged("trades lacks position %d", position)
+		}
+	}
+	return trades, nil
+}
+
+// salesOf returns, by position, the sale of each trade that has one. That of a repeated acceptance is its first's.
+func (v *view) salesOf(trades []trade) (map[int64]sale, error) {
+	sales := make(map[int64]sale)
+	for _, kind := range []energy.Kind{deal.KindDeal, energy.KindEnergy} {
+		ofKind := slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return t.kind != string(kind) })
+		var positions []int64
+		for _, t := range ofKind {
+			positions = append(positions, t.position)
+		}
+		found, err := rowsAt(v, sale{oneSided: kind == energy.KindEnergy}, positions)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range ofKind {
+			sold := found[t.position]
+			if sold.position == 0 && kind == deal.KindDeal {
+				sold, err = v.findDeal(t.deal)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if sold.position == 0 || sold.position > t.position {
+				return nil, v.damaged("the sale of trade %d is missing", t.position)
+			}
+			sales[t.position] = sold
+		}
+	}
+	return sales, nil
+}
+
+// findDeal returns a deal's first acceptance, or the zero value, which does not prove that it has none.
+func (v *view) findDeal(id []byte) (found sale, _ error) {
+	var sold sale
+	_, err := v.rows(&sold, `deal = $1`, []any{id}, func() {
+		if bytes.Equal(sold.deal, id) {
+			found = sold
+		}
+	})
+	return found, err
+}
+
+// endedDeal returns the first acceptance of the deal that an ending is of, or the zero value if it has none.
+func (v *view) endedDeal(e *ending) (sale, error) {
+	found, err := v.findDeal(e.deal)
+	if err != nil || found.position != 0 {
+		return found, err
+	}
+	var sold sale
+	err = v.deliveredAt(&sold, e.delivery, func() {
+		if bytes.Equal(sold.deal, e.deal) {
+			found = sold
+		}
+	})
+	return found, err
+}
+
+// endings returns the position that ended each deal of a class that starts within a span.
+func (v *view) endings(class int64, starts span) (map[string]int64, error) {
+	var e ending
+	ended := make(map[string]int64)
+	return ended, v.delivered(&e, class, starts, func() { ended[string(e.deal)] = e.position })
+}
+
+// endedBy returns the position, up to a last one, that ended a sale, or else zero.
+func (v *view) endedBy(sold *sale, last int64) (int64, error) {
+	if sold.oneSided {
+		return 0, nil
+	}
+	const together = 1 << 12 // the seconds whose endings are read at once, and kept for the view's other sales
+	near := delivery{sold.class, sold.start &^ (together - 1)}
+	if v.ended[near] == nil {
+		ended, err := v.endings(near.class, span{near.start, near.start + together})
+		if err != nil {
+			return 0, err
+		}
+		v.ended[near] = ended
+	}
+	if position := v.ended[near][string(sold.deal)]; position <= last {
+		return position, nil
+	}
+	return 0, nil
+}
+
+// ownSales gives each the sales that a member's trades added, from one position to another of the same stretch.
+func (v *view) ownSales(member string, first, last int64, each func(*sale) error) error {
+	const together = 1024
+	own, err := v.ownPositions(member, first, last)
+	if err != nil {
+		return err
+	}
+	for positions := range slices.Chunk(own, together) {
+		trades, err := v.tradesAt(positions...)
+		if err != nil {
+			return err
+		}
+		sales, err := v.salesOf(trades)
+		for position, sold := range sales {
+			if err == nil && sold.position == position {
+				err = each(&sold)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

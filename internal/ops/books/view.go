@@ -1,0 +1,153 @@
+package books
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrUnsound is in every error which shows that the tables are not what the office wrote. After one, the books answer nothing more.
+var ErrUnsound = errors.New("the tables are not what this office wrote")
+
+// maxSilence is how long the database may take over one statement, or over the next rows of one.
+const maxSilence = time.Minute
+
+// A view is one transaction, and so the tables at one moment. It checks each row that it reads.
+type view struct {
+	ctx      context.Context
+	tx       *sql.Tx
+	dialect  *dialect
+	progress func() // says that the database has answered
+	trusting bool   // it takes rows with no checksum
+
+	head  head
+	ended map[delivery]map[string]int64 // see endedBy
+}
+
+// transact runs a transaction, which fails if the database is silent for so long.
+func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration, do func(*view) error) error {
+	if fault := b.fault.Load(); fault != nil {
+		return *fault
+	}
+	watched, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(silence, cancel)
+	defer watchdog.Stop()
+	v := &view{ctx: watched, dialect: b.dialect, progress: func() { watchdog.Reset(silence) }, ended: make(map[delivery]map[string]int64)}
+	err := v.run(db, db == b.writer, do)
+	switch {
+	case errors.Is(err, ErrUnsound):
+		b.fault.CompareAndSwap(nil, &err)
+	case err != nil && watched.Err() != nil && ctx.Err() == nil:
+		return fmt.Errorf("database: it has not answered for %v", silence)
+	}
+	return err
+}
+
+func (v *view) run(db *sql.DB, writes bool, do func(*view) error) (err error) {
+	options := v.dialect.snapshot
+	if writes {
+		options = nil
+	}
+	v.tx, err = db.BeginTx(v.ctx, options)
+	if err != nil {
+		return err
+	}
+	defer v.tx.Rollback()
+	if writes && v.dialect.beforeWriting != "" {
+		if err := v.exec(v.dialect.beforeWriting); err != nil {
+			return err
+		}
+	}
+	if err := do(v); err != nil {
+		return err
+	}
+	return v.tx.Commit()
+}
+
+// read gives do a view that is proven to hold all that the office has committed. do must not wait for a caller.
+func (b *Books) read(ctx context.Context, do func(*view) error) error {
+	if err := b.reading.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.reading.Release(1)
+	return b.readOn(ctx, b.readers, maxSilence, do)
+}
+
+func (b *Books) readOn(ctx context.Context, db *sql.DB, silence time.Duration, do func(*view) error) error {
+	committed := int64(b.Position()) // before the view begins, which may not see a later commit
+	return b.transact(ctx, db, silence, func(v *view) error {
+		if err := v.checkHead(b.ledger[:], committed); err != nil {
+			return err
+		}
+		return do(v)
+	})
+}
+
+// checkHead reads the office's row, and fails unless the tables are a ledger's, up to a position at least.
+func (v *view) checkHead(ledger []byte, committed int64) error {
+	count := 0
+	_, err := v.rows(&v.head, `true`, nil, func() { count++ })
+	switch {
+	case err != nil:
+		return err
+	case count != 1 || !bytes.Equal(v.head.ledger, ledger):
+		return v.damaged("office does not have one row of this ledger")
+	case v.head.position < committed:
+		return fmt.Errorf("database: %w: they have gone back from position %d to %d, as after a restore; start the office again, and it reads the rest from the ledger",
+			ErrUnsound, committed, v.head.position)
+	}
+	return v.checkSum(v.head.total, totalList, 0)
+}
+
+func (v *view) damaged(format string, args ...any) error {
+	return fmt.Errorf("database: %w: %s; restore a backup of any age, or start on an empty database, and the office reads the rest from the ledger",
+		ErrUnsound, fmt.Sprintf(format, args...))
+}
+
+func (v *view) exec(statement string, args ...any) error {
+	defer v.progress()
+	_, err := v.tx.ExecContext(v.ctx, statement, args...)
+	return err
+}
+
+// query scans each row into the same fields, and then calls each.
+func (v *view) query(query string, args, fields []any, each func()) error {
+	defer v.progress()
+	rows, err := v.tx.QueryContext(v.ctx, query, args...)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for count := 1; rows.Next(); count++ {
+		if err := rows.Scan(fields...); err != nil {
+			return err
+		}
+		each()
+		if count%1024 == 0 {
+			v.progress()
+		}
+	}
+	return rows.Err()
+}
+
+// rows reads into r each row of its table that meets a condition, and returns the sum of their checksums.
+// It proves each row sound, but not that none is missing: see list.
+func (v *view) rows(r row, condition string, args []any, each func()) (sum int64, _ error) {
+	var checksum int64
+	fields, sound := r.fields(), true
+	err := v.query(`SELECT * FROM `+r.table()+` WHERE `+condition, args, append(r.fields(), &checksum), func() {
+		sound = sound && (v.trusting || checksum == checksumOf(fields...))
+		if sound {
+			sum = plus(sum, checksum)
+			each()
+		}
+	})
+	if !sound {
+		return 0, v.damaged("a row of %s does not match its checksum", r.table())
+	}
+	return sum, err
+}
