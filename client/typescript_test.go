@@ -172,13 +172,12 @@ func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 	}
 	s.Handover()
 	profile := s.profile(t, bob, s.good)
-	check(profile, "any", "vault+pieces")
-	check(profile, "keys", "keys+pieces")
+	check(profile, "any", "keys+pieces")
 	s.Break(readtest.Faults{Erased: 1})
-	check(profile, "any", "vault+pieces")
-	check(profile, "any", "vault+pieces") // what one read found must not mark the next
+	check(profile, "any", "keys+pieces", "vault+pieces")
+	check(profile, "any", "keys+pieces", "vault+pieces") // what one read found must not mark the next
 
-	// The ex-dealers are not asked first, but they are if the new ones give no share.
+	// The ex-dealers are not asked first once their grace must be over, but they are if the new ones give no share.
 	r = ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
 	s.HandoverAgo(time.Minute)
 	check(s.profile(t, bob, s.good), "any", "vault+pieces")

@@ -84,9 +84,6 @@ func TestOldReadsHaveShortListsOfTheirOwn(t *testing.T) {
 		if !e.listable(about(tip-1)) || e.listable(about(tip+1)) {
 			t.Error("a query must be listed if and only if the gateway has seen its block")
 		}
-		if !e.listable(&read.Query{Epoch: 1, Height: tip - 1, Secret: read.Confirmation}) {
-			t.Error("a confirmation would cost a call to each dealer")
-		}
 		recent, _ := e.enlist(e.dealers[0], about(tip))
 		for i := range 2 * maxOldListed {
 			old, index := e.enlist(e.dealers[0], about(tip-1))

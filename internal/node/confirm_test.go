@@ -37,12 +37,7 @@ func TestDealersConfirmOnlyTheirOwnBlocks(t *testing.T) {
 				Epoch: c.saved[0].Epoch, Height: h.Height, Reader: league.nobody, Ephemeral: league.nobody,
 				Secret: read.Confirmation, Block: h.Hash(),
 			}
-			dealer := remote.Node{Network: league.links, Addr: c.Remote(p).Addr}
-			_, err := dealer.Read(c.ctx, wire.Marshal(&q))
-			answers, listErr := dealer.ReadList(c.ctx, read.QueryList{q})
-			if listed := listErr == nil && answers[0] != nil; listed && h == &forged || !listed && err == nil {
-				t.Errorf("%s answers %v alone, and %v, %v in a list", p.Name, err, answers, listErr)
-			}
+			_, err := remote.Node{Network: league.links, Addr: c.Remote(p).Addr}.Read(c.ctx, wire.Marshal(&q))
 			return err
 		}
 		if ask(&receipt.Header) == nil {

@@ -31,6 +31,9 @@ export interface Source {
 const AFTER_USELESS_MS = 5_000;
 const AFTER_LIE_MS = 300_000;
 
+// How long after the closing block the ex-dealers are still asked first. They keep their key shares for a short grace only.
+const KEY_SHARES_LAST_MS = 15_000;
+
 // The size past which a gateway returns the answers so far to a query for no columns.
 const PIECE_BUDGET = 128 << 10;
 
@@ -90,6 +93,7 @@ export class Climb {
   #classes: Bytes = new Uint8Array();
   /** The vault is yet to be tried, so stragglers' key shares are not worth a wait. */
   #hasty = false;
+  #leftKeyShares = false;
 
   #text = Text.None;
   #ciphertext?: Bytes;
@@ -119,10 +123,10 @@ export class Climb {
   /** Returns the verdict. What it throws is about this source and this moment. */
   async run(road: Road): Promise<Trade | SealedError> {
     const { epoch } = this.#scope;
-    // Which committee is asked first depends only on the ledger, or it would tell members apart.
+    // Which committee is asked first depends only on the ledger and the clock, or it would tell members apart.
     const sits = epoch === this.#sitting.epoch;
     const previous = road === "any" && epoch + 1 === this.#sitting.epoch;
-    const keysFirst = road === "keys" || (road === "any" && sits);
+    const keysFirst = road === "keys" || (road === "any" && sits) || (previous && Date.now() - this.#sitting.namedMs! < KEY_SHARES_LAST_MS);
     const askOwnDealers = async () => this.#climb(await this.source.committee(epoch), Secret.KeyShares, Text.Pieces);
     if (keysFirst) {
       this.#hasty = road === "any";
@@ -133,7 +137,7 @@ export class Climb {
     }
     await this.#askSittingDealers(road).catch(async (err) => {
       // While the new committee has yet to start, the old one still has its key shares.
-      if (previous && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
+      if (previous && (!keysFirst || this.#leftKeyShares) && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
       if (!this.#verdict) throw err;
     });
     if (this.#rungs.length > 1) this.#blame();
@@ -230,7 +234,10 @@ export class Climb {
         spare = n;
       }
       // Liars could now answer one at a time, each at the last moment. The vault costs less than that.
-      if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard.size >= this.#t) return;
+      if (allHadTime && rung.secret === Secret.KeyShares && this.#hasty && heard.size >= this.#t) {
+        this.#leftKeyShares = true;
+        return;
+      }
       // So could they if dealers with forged roots had room for too few runs.
       // A response that reached its budget is short for that reason, and liars must not gain the cost of columns by it.
       const size = answered.reduce((sum, seat) => sum + answers.get(seat)!.length, 0);

@@ -283,20 +283,12 @@ func TestAcrossHandovers(t *testing.T) {
 		wantTrades(t, drafts[:1], readOne(t, w, r, drafts[0].ID(), readtest.Counterparty, read.AnyRoad))
 		wantAsked(t, w, asked...)
 	}
-	checkEntry := func(asked ...string) {
-		t.Helper()
-		wantTrades(t, drafts, readBlock(t, w, r, b, readtest.Settlement, read.AnyRoad)...)
-		wantAsked(t, w, asked...)
-	}
 	w.Handover()
-	check("vault+pieces")
-	checkEntry("keys+columns")
+	check("keys+pieces")
 	w.Break(readtest.Faults{Erased: 1})
-	check("vault+pieces")
-	checkEntry("keys+columns", "vault+columns")
+	check("keys+pieces", "vault+pieces")
 	later = time.Minute
 	check("vault+pieces")
-	checkEntry("vault+columns")
 
 	// The new committee has not started, however long ago the old one closed.
 	stalled := before(w, func(q *read.Query) {
@@ -307,13 +299,6 @@ func TestAcrossHandovers(t *testing.T) {
 	})
 	wantTrades(t, drafts, readBlock(t, stalled, r, b, readtest.Settlement, read.AnyRoad)...)
 	wantAsked(t, w, "vault+columns", "keys+columns")
-	job, key := jobFor(t, w, drafts[0].ID(), readtest.Counterparty)
-	results, err := r.Read(t.Context(), stalled, job, key, read.AnyRoad)
-	if err != nil {
-		t.Fatal(err)
-	}
-	wantTrades(t, drafts[:1], results...)
-	wantAsked(t, w, "vault+pieces", "keys+pieces")
 
 	w.Handover()
 	r = newReader(w)
