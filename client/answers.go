@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/monotonic"
 )
 
 // leastSent is what a gateway must send in each callTimeout to keep a large call open. It is more than pings take.
@@ -34,7 +35,7 @@ func largeCall[T any](ctx context.Context, l *Ledger, g *gateway, call func(cont
 	waited := sync.OnceValue(func() time.Duration { return time.Since(began) })
 	response, err := call(api.WithProgress(calling, func() {
 		waited()
-		g.arrived.Store(time.Now().UnixNano())
+		g.arrived.Store(monotonic.Now())
 	}))
 	cancel(nil)
 	if err != nil && context.Cause(calling) == errNoAnswer {

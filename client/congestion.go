@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/monotonic"
 )
 
 const (
@@ -186,7 +187,7 @@ func (t *transfer) awaitsDealers() bool { return t.cameEmpty.Load() && t.fetchin
 // hangUp closes the connections over which large answers are arriving, since the rest of those would hold up the next.
 func (l *Ledger) hangUp() {
 	for _, g := range l.inUse() {
-		if time.Since(time.Unix(0, g.arrived.Load())) < callTimeout {
+		if monotonic.Since(g.arrived.Load()) < callTimeout {
 			g.api.HangUp()
 		}
 	}

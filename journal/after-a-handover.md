@@ -1,6 +1,6 @@
 # What a handover costs after its closing, and in Keying
 
-**The remembered headers are [not in the code](refused-work.md).**
+**The three changes to reads are [not in the code](refused-work.md).**
 
 ## The problem
 

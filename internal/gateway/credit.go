@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/monotonic"
 	"tidewater.example/sealed/internal/gateway/admission"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // bars returns why a member's trade may not be sent on now, or nil. The trade holds so many places already.
 func (l *limiters) bars(member *account, holds int, now time.Time) error {
-	if wait := time.Duration(member.throttled.Load() - now.UnixNano()); wait > 0 {
+	if wait := time.Duration(member.throttled.Load() - monotonic.Nanos(now)); wait > 0 {
 		return &code.Error{Code: code.Throttled, Message: "this member has sent bad shares", RetryAfter: wait}
 	}
 	others := int64(member.trades.Held()-holds) + member.dealt.Load()
@@ -33,7 +34,7 @@ func (l *limiters) bars(member *account, holds int, now time.Time) error {
 		return overloaded(barredRetry)
 	}
 	// A suspect may have been framed, so it gives way only to others, and is never shut out.
-	if others > 0 && member.suspected.Load() > now.UnixNano() && l.trades.Crowded(now) {
+	if others > 0 && member.suspected.Load() > monotonic.Nanos(now) && l.trades.Crowded(now) {
 		return overloaded(barredRetry)
 	}
 	return nil

@@ -7,6 +7,21 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 )
 
+// While disks are full, this many places a second are still sent, to find out when there is room. The dealers that
+// have room charge them to the gateway's quota, of which they forgive about twice as much.
+const (
+	probesPerSecond = 100
+	probeBurst      = 1000
+)
+
+// checkRoom refuses a trade of so many places if it would only meet full disks, and is not needed as a probe.
+func (e *epoch) checkRoom(places int) error {
+	if !e.disksFull.Load() || e.probes.AllowN(time.Now(), places) {
+		return nil
+	}
+	return e.outOfRoom(time.Time{})
+}
+
 // outOfRoom returns an error for members if the dealers whose disks were full at or after a time leave no quorum to take
 // a trade, and otherwise nil. That takes more than f dealers that are full or out of reach, so liars alone cannot bring it about.
 func (e *epoch) outOfRoom(since time.Time) error {
@@ -27,7 +42,8 @@ func (e *epoch) outOfRoom(since time.Time) error {
 // when those expire. A batch is given up at every dealer or at none, or it could be left waiting for one that hangs.
 // Earlier refusals do not count against a new batch, which so shows when there is room again.
 func (e *epoch) giveUpIfOutOfRoom() {
-	if e.outOfRoom(time.Time{}) == nil {
+	full := e.outOfRoom(time.Time{}) != nil
+	if e.disksFull.Store(full); !full {
 		return
 	}
 	e.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -17,12 +18,16 @@ import (
 // fullDisks are dealers of whom all but the first may have no room.
 type fullDisks struct {
 	*fakeDealers
-	full atomic.Bool
+	full   atomic.Bool
+	stored atomic.Int64 // bytes, by the first
 }
 
 func (n *fullDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	if n.full.Load() && to.Key != n.Signing[0] && (m == remote.Deliver || m == remote.Store) {
 		return nil, code.NoRoom
+	}
+	if to.Key == n.Signing[0] && (m == remote.Deliver || m == remote.Store) {
+		n.stored.Add(int64(len(request)))
 	}
 	return n.fakeDealers.Call(ctx, to, m, request)
 }
@@ -91,5 +96,32 @@ func TestABatchIsSavedWhileFullDisksGetRoomOneByOne(t *testing.T) {
 		if _, err := saved(); err != nil || time.Since(roomAt) > 3*time.Second {
 			t.Errorf("%v after a quorum had room: %v", time.Since(roomAt), err)
 		}
+	})
+}
+
+// A dealer that has room charges the gateway for each batch that is never ordered, and forgives a megabyte a second.
+func TestFullDisksDoNotUseUpTheQuotaAtADealerThatHasRoom(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		const seconds = 20
+		dealers := &fullDisks{fakeDealers: r.fakeDealers}
+		client := r.startGatewayOn(dealers)
+		dealers.full.Store(true)
+		var refused []outcome
+		for i := range 40 * seconds {
+			d, err := share.NewDraft(r.members[i%rigMembers], r.genesis.ID(), r.Counterparty.Address(), make([]byte, 64<<10), r.Now, r.Rand)
+			r.must(err)
+			refused = append(refused, r.submit(client, i%rigMembers, r.split(d)))
+			time.Sleep(time.Second / 40)
+		}
+		for _, wait := range refused {
+			_, _ = wait()
+		}
+		if stored := dealers.stored.Load(); stored == 0 || stored > seconds<<20 {
+			t.Errorf("in %d s the dealer stored %d MiB that can never be ordered", seconds, stored>>20)
+		}
+		dealers.full.Store(false)
+		time.Sleep(time.Second)
+		_, err := r.submit(client, 0, r.split(r.draft(0)))()
+		r.must(err)
 	})
 }

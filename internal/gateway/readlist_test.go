@@ -94,3 +94,12 @@ func TestOldReadsHaveShortListsOfTheirOwn(t *testing.T) {
 		<-recent.done
 	})
 }
+
+// Dealers of e4252846 refuse a whole list that has one.
+func TestAConfirmationGoesInNoList(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		if r.gateway.Load().sitting.Load().listable(&read.Query{Epoch: 1, Height: 1, Secret: read.Confirmation}) {
+			t.Error("it is listed")
+		}
+	})
+}

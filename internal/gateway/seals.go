@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/monotonic"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -26,7 +27,7 @@ type shownSeal struct {
 // and the ledger stands still. They may have voted for that block and missed its seal, which this gateway
 // lacks too if it has restarted. Any other header is dropped unchecked, and the question is served in any case.
 func (g *gateway) passOnSeal(ctx context.Context, encoded []byte) {
-	if len(encoded) == 0 || time.Since(time.Unix(0, g.movedAt.Load())) < tipOfferGap {
+	if len(encoded) == 0 || monotonic.Since(g.movedAt.Load()) < tipOfferGap {
 		return
 	}
 	var s ledger.SealedHeader
@@ -38,7 +39,7 @@ func (g *gateway) passOnSeal(ctx context.Context, encoded []byte) {
 		// The pause begins before the check, so a member cannot have many checks under way.
 		member, now := ctx.Value(visitKey{}).(*visit).member, time.Now()
 		from := member.showsFrom.Load()
-		if now.UnixNano() < from || !member.showsFrom.CompareAndSwap(from, now.Add(forgerPause).UnixNano()) {
+		if monotonic.Nanos(now) < from || !member.showsFrom.CompareAndSwap(from, monotonic.Nanos(now.Add(forgerPause))) {
 			return
 		}
 		if s.Header.Verify(e.scope.Ledger, e.committee, &s.Seal) != nil {

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -23,7 +24,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// jumpDistance is how far behind a follower may be and still fetch every block.
 	jumpDistance = remote.MaxBlocks
-	locateEvery  = time.Second // at most, while there is doubt about the tip
+	locateEvery  = time.Second     // at most, while there is doubt about the tip
+	stuckAfter   = 5 * time.Second // without a block or a search for the tip; see inDoubt
 	askTimeout   = 3 * time.Second
 	// LostAfter ends a request for something large. It is far more than any link needs, so other nodes must be asked meanwhile.
 	LostAfter = time.Minute
@@ -43,7 +45,7 @@ type Follower struct {
 // history. While too few dealers answer to show that a tip is recent, it follows
 // from the highest block that any node proves, and keeps asking. Seeds are as for FindTip.
 func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower, seeds ...string) {
-	t := &tail{network: network, genesis: g, seeds: seeds, verifier: v, log: log, Follower: f}
+	t := &tail{network: network, genesis: g, seeds: seeds, verifier: v, log: log, Follower: f, failed: make(map[peer.Addr]bool)}
 	pause := retryPause
 	for !t.locate(ctx) {
 		if !Sleep(ctx, 2*retryPause) {
@@ -82,22 +84,28 @@ type tail struct {
 
 	mu       sync.Mutex
 	height   uint64 // the block after this one is wanted next
+	epoch    uint64 // of that block
 	recent   uint64 // the height of the first tip that was shown to be recent, or zero
 	caughtUp bool
 	farAhead bool // some node has claimed, without proof, a tip that is worth a jump
+
+	movedAt time.Time          // when the last block came, or the last search for the tip ended
+	failed  map[peer.Addr]bool // the nodes that have failed a request since
 }
 
 // locate finds the tip, and jumps to it unless it is near.
 func (t *tail) locate(ctx context.Context) (found bool) {
 	tip, err := FindTip(ctx, t.network, t.genesis, t.verifier, t.seeds...)
-	if err != nil {
-		return false
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.moved(); err != nil {
+		return false
+	}
 	t.farAhead = false
-	if height := tip.Header.Height; t.height == 0 || height > t.height+jumpDistance {
-		t.height = height - 1
+	// Nodes are sure to keep only the blocks of this epoch and the last, and archives may be down.
+	archived := t.verifier.Latest().Epoch > t.epoch+1
+	if height := tip.Header.Height; t.height == 0 || height > t.height+jumpDistance || archived && height > t.height {
+		t.height, t.epoch = height-1, tip.Header.Epoch
 	}
 	if tip.Recent && t.recent == 0 {
 		t.recent = tip.Header.Height
@@ -106,10 +114,18 @@ func (t *tail) locate(ctx context.Context) (found bool) {
 	return true
 }
 
+// moved starts the count of failures again. The caller holds t.mu.
+func (t *tail) moved() {
+	t.movedAt = time.Now()
+	clear(t.failed)
+}
+
+// inDoubt reports whether to search for the tip. If an honest node is among those that fail, the next block may be out of their reach.
 func (t *tail) inDoubt() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.recent == 0 || t.farAhead
+	stuck := len(t.failed) > t.genesis.Size().Faulty() && time.Since(t.movedAt) > stuckAfter
+	return t.recent == 0 || t.farAhead || stuck
 }
 
 // noteCaughtUp tells the follower when it has a recent tip. The caller holds t.mu.
@@ -191,6 +207,11 @@ func (t *tail) ask(ctx context.Context, from remote.Node, wait time.Duration) yi
 func (t *tail) request(ctx, call context.Context, from remote.Node, wait time.Duration) yield {
 	asked := t.next()
 	reply, err := from.Blocks(call, remote.BlocksRequest{Height: asked, WaitMs: int(wait.Milliseconds())})
+	if err != nil {
+		t.mu.Lock()
+		t.failed[from.Addr] = true
+		t.mu.Unlock()
+	}
 	if err != nil || len(reply.Blocks) == 0 {
 		return nothing
 	}
@@ -244,7 +265,8 @@ func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
 			t.height = max(t.height, t.verifier.Pin().First-2)
 			continue
 		}
-		t.height, fresh = b.Header.Height, true
+		t.height, t.epoch, fresh = b.Header.Height, cmp.Or(b.Body.Next, sealedBy.Committee).Epoch, true
+		t.moved()
 		t.Block(wire.Clone(b), sealedBy.Committee)
 		t.noteCaughtUp()
 	}

@@ -1,0 +1,15 @@
+# 264. Beside dealers of e4252846, a new gateway served no trade of an earlier epoch
+
+**Status: fixed.** No release had it.
+
+**Found by.** An independent tester, a model, who took nodes back to e4252846 one at a time.
+
+**How it showed.** `read`, `prove` and `settle` failed with `0 dealers of epoch 2 confirm block 11 of epoch 1`, while `status` exited 0.
+
+**Cause.** [The change for 251](251-reads-after-a-handover-left-their-lists.md) put confirmations in lists, with no new version. An old dealer refuses the whole list.
+
+**Fix.** That change is taken out, since it only gained speed. Asking singly after a refusal would have been code for old programs alone.
+
+**Cost.** For 25 s after a closing, the grid's median was 0.6 s without the change, and 0.4 s with it.
+
+**Test.** `TestAConfirmationGoesInNoList`. The tester's case passes on real processes of both builds.
