@@ -19,7 +19,7 @@ What followed the median was reading. The workload reads old trades at random, 2
 | 60 to 64 | 450 | 3,226 | 4,313 | 5,324 | 65 |
 | 48 to 52, with the cure | 410 | 3,602 | 8,331 | 1,906 | 357 |
 
-The 1,900 that go singly in calm are settlement's. The rest is [bug 251](bugs/251-reads-after-a-handover-left-their-lists.md). In profiles of seconds 50 to 58, reads took 21% of the dealers' CPU. `siege` has the same counts after its handover.
+The 1,900 that go singly in calm are settlement's. The rest is [bug 251](confirmations-in-lists.md). In profiles of seconds 50 to 58, reads took 21% of the dealers' CPU. `siege` has the same counts after its handover.
 
 | Option | Verdict |
 |---|---|

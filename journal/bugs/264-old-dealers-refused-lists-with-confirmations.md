@@ -1,12 +1,12 @@
 # 264. Beside dealers of e4252846, a new gateway served no trade of an earlier epoch
 
-**Status: fixed.** No release had it.
+**Status: fixed.**
 
-**Found by.** An independent tester, a model, who took nodes back to e4252846 one at a time.
+**Found by.** An independent tester, a model, who took nodes back to e4252846 one at a time. No release had it.
 
 **How it showed.** `read`, `prove` and `settle` failed with `0 dealers of epoch 2 confirm block 11 of epoch 1`, while `status` exited 0.
 
-**Cause.** [The change for 251](251-reads-after-a-handover-left-their-lists.md) put confirmations in lists, with no new version. An old dealer refuses the whole list.
+**Cause.** [A change](../confirmations-in-lists.md) that was once numbered 251 put confirmations in lists, with no new version. An old dealer refuses the whole list.
 
 **Fix.** That change is taken out, since it only gained speed. Asking singly after a refusal would have been code for old programs alone.
 

@@ -1,8 +1,8 @@
-# 251. After a handover, each read cost 44 to 66 calls to dealers
+# After a handover, each read cost 44 to 66 calls to dealers
 
-**Status: a cost, and no fault.** The change below only gained speed, and [broke rolling upgrades](264-old-dealers-refused-lists-with-confirmations.md). It was taken out with its tests, and is kept as [a patch](../prototypes/confirmations-in-lists.patch).
+This is a cost, and no fault. The change below only gained speed, and [broke rolling upgrades](bugs/264-old-dealers-refused-lists-with-confirmations.md). It was taken out with its tests, and is kept as [a patch](prototypes/confirmations-in-lists.patch).
 
-**Found by.** Laying the gateways' counts of calls beside the median, second by second, in [the grid's `two_handovers`](../after-a-handover.md#reads).
+**Found by.** Laying the gateways' counts of calls beside the median, second by second, in [the grid's `two_handovers`](after-a-handover.md#reads).
 
 **How it showed.** The median stayed near 0.6 s for 25 s after a closing, against 0.33 s before it.
 
