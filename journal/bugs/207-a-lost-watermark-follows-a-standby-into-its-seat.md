@@ -41,6 +41,10 @@ A dealer that loses its watermark after its offer abstains too, and the threat m
 
 The whole-node tests gave the same results at 8315baf, so neither escrow nor IBFT brought it. The plan of 169458000203 failed in 2 runs of 5 here and in none of 6 there. Plans do not replay exactly, and those are too few to compare the rates.
 
+**The same halt after a wipe.** An independent tester, a model, showed it on real processes of e4252846 for a dealer that loses only its data folder while f others are down. Its watermark has a copy of the signing record, but with the folder's copy gone it abstains for two blocks, which need its vote. `TestSavingResumesBesideADeadDealerAndAWipedOne` is expected to fail.
+
+[A patch](../prototypes/trust-the-watermarks-record.patch) resumes from the watermark when the folder has no record at all. That test then passes, and so does the one against the fork. It is not on main, because it too trades a halt for a possible fork: a dealer whose key folder is restored from a backup, beside a new and empty disk, starts from the same bytes. Today that dealer abstains, and is safe. With the patch it could sign twice. The threat model counts it as faulty, and the runbook forbids the backup, but it is the likeliest way to rebuild a lost machine. The patch has not been attacked, and it fails `TestALostCopyMeansAbstainingUntilTheOperatorConsents` and `TestALossIsRememberedThoughOnlyTheMirrorWasWrittenAgain`, which pin the present rule.
+
 **Attempts to break it.** An independent tester attacked the cure, as it stood at 8f563d99.
 
 - **A backup without the watermark forked the order,** in 3 runs of 3, beside one liar of four. A receipt's block was replaced. Without the cure the winner abstains, and the true blocks stand. The threat model counted that winner as faulty, and the runbook forbids the backup. But it names `key.mark` as the file that must not go back, so a careful operator would remove just that one.
