@@ -5,9 +5,10 @@
 // lookout.go, pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
 // damaged (damage.go, lost.go, watermark.go), and serves them to others (serve.go). It gets its keys
 // from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
-// in which it acknowledges batches (deliver.go, spares.go), votes (vote.go,
+// in which it acknowledges batches (deliver.go, spares.go), votes (vote.go, vouch.go,
 // ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
 // With an archive it drops old history (archive.go), and serves that from there (past.go). It may then begin at a snapshot (joining.go).
+// Whether it holds its columns is judged in one place (holdings.go).
 // When its disk is nearly full it gives up all but following the order and answering (room.go),
 // and on a full disk it does those in memory (readonly.go).
 //
@@ -86,7 +87,8 @@
 //     columns. They get their shares too if the others fall short of a quorum (gateway/pipeline/reserve.go). They
 //     still serve those trades by the vault.
 //
-//   - Columns may come late. A block needs only its manifests. A missing column is copied from a pool mate, or
+//   - Columns may come late. To vote for a block a dealer needs its columns, but to add a sealed one a node
+//     needs only the manifests. A missing column is copied from a pool mate, or
 //     rebuilt from 22 others by one node for its whole pool, in the background. Only the dealers of a committee
 //     that has yet to seal a block wait until their columns are durable, because the last committee may vanish once
 //     the new one signs. Until then the outgoing dealers are asked first, even those that were replaced. A dealer
