@@ -199,5 +199,5 @@ func (bf *backfill) holdsAllBut(excused ledger.Spans, height uint64) bool {
 			return false
 		}
 	}
-	return bf.holdsVolumes() && bf.store.Err() == nil // a store that has stopped lists no gaps
+	return (bf.holdsVolumes() || bf.archiver.Load().FoundAllBut(excused)) && bf.store.Err() == nil // a store that has stopped lists no gaps
 }

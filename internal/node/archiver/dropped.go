@@ -159,10 +159,11 @@ func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, err
 	if columns, err := s.reader.Columns(s.loop.ctx, height, id, int(s.kind)); err == nil { // a copy that lacks one batch may be the last to have another
 		return columns, nil
 	}
-	if saved, unknown := a.savedBy(s.loop.ctx, id, m); unknown == nil && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
+	saved, unknown := a.savedBy(s.loop.ctx, id, m)
+	if unknown == nil && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
 		return nil, volume.ErrWaived
 	}
-	return nil, fmt.Errorf("batch %v of block %d: %w", id, height, err)
+	return nil, fmt.Errorf("batch %v of block %d, with the positions %v: %w", id, height, saved, err)
 }
 
 // fetchBundles replaces the columns that were fetched ahead by those of some blocks from a height on.

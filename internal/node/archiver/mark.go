@@ -103,7 +103,7 @@ func (a *Archiver) advanceMark(s *stock, dropped uint64) watermark.ReadBack {
 	}
 	var doubted []uint64
 	for f, found := range s.flaws {
-		if doubted = append(doubted, f.Volume); found > fresh && f.Volume >= s.marked && !a.givenUp(s, f.Volume) {
+		if doubted = append(doubted, f.Volume); found > fresh && f.Volume >= s.marked && !a.givenUp(s, f.Volume, a.Host.State().WrittenOff) {
 			reach = min(reach, f.Volume)
 		}
 	}

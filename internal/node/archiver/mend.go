@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,11 +29,13 @@ type pause struct {
 	until  time.Time
 
 	// A file that the archive has refused is kept, and offered before any other is fetched at the other seats' cost.
-	refused *fileState
+	// Only its name may be at fault, so another has a turn whenever the refusals have doubled.
+	refused  *fileState
+	refusals uint
 }
 
-// offersPerFile is how often a file that is refused is offered, before another has its turn.
-const offersPerFile = 32
+// maxOffers bounds how often one file is offered before another has its turn.
+const maxOffers = 16
 
 func (a *Archiver) mendVolumes(ctx context.Context) {
 	m := &mender{Archiver: a, loop: a.newLoop(ctx), doubts: make(map[cold.File]*fileState), pauses: make(map[*cold.Site]pause)}
@@ -165,8 +168,14 @@ func (m *mender) mend(f *fileState) error {
 
 func (m *mender) pauseAfter(f *fileState) {
 	p := m.pauses[f.Site]
-	if p.refused != nil && (p.refused != f || f.failures%offersPerFile == 0) {
+	if p.refused != nil && p.refused != f {
 		p.refused.made = nil
+	}
+	if f.made != nil {
+		p.refusals++
+	}
+	if bits.OnesCount(p.refusals) == 1 || p.refusals%maxOffers == 0 {
+		f.made = nil
 	}
 	p.length = min(max(2*p.length, m.poll()), m.Wait)
 	if p.until, p.refused = time.Now().Add(p.length), nil; f.made != nil {
@@ -183,7 +192,7 @@ func (m *mender) noteSearch(site *cold.Site, failed bool) {
 			return
 		}
 		for f, found := range s.flaws {
-			if found == lost && !m.givenUp(s, f.Volume) {
+			if found == lost && !m.givenUp(s, f.Volume, m.Host.State().WrittenOff) {
 				spans = append(spans, m.positions(f.Volume)...)
 			}
 		}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -135,11 +136,37 @@ func TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain(t *testing.T) {
 		b.set(full)
 		b.with(func() { clear(b.copies) })
 		time.Sleep(20 * DefaultWait)
-		if searches := r.searches.Load(); searches > 2 {
+		if searches := r.searches.Load(); searches > 10 {
 			t.Errorf("%d searches for files that had nowhere to go", searches)
 		}
 		b.set("")
 		time.Sleep(2 * DefaultWait)
 		m.wantWhole()
+	})
+}
+
+// A choosy bucket refuses one name.
+type choosy struct {
+	*bucket
+	refused atomic.Value
+}
+
+func (c *choosy) Put(ctx context.Context, name string, data io.Reader, size int64) (archive.Copy, error) {
+	if c.refused.Load() == name {
+		return archive.Copy{}, errors.New("that name is a folder")
+	}
+	return c.bucket.Put(ctx, name, data, size)
+}
+
+func TestOneNameThatIsRefusedHoldsUpNoOtherFile(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := &choosy{bucket: newBucket()}
+		m := r.settled(b)
+		b.refused.Store(m.catalogue.At(0).Name(r.Genesis.ID(), volume.Common))
+		b.with(func() { clear(b.copies) })
+		time.Sleep(5 * DefaultWait)
+		if lost := m.count().lost; lost != 1 {
+			t.Errorf("%d volumes are still lost", lost)
+		}
 	})
 }

@@ -77,7 +77,7 @@ func (a *Archiver) Whole() error {
 	if len(known) == 0 {
 		return a.stocks[0].unknown()
 	}
-	return cmp.Or(a.lack(known, fresh), a.debt())
+	return cmp.Or(a.lack(known, fresh, a.Host.State().WrittenOff), a.debt())
 }
 
 // Fit returns nil unless the node's dropped volumes are a reason to offer no keys: it has never found them, or its archives
@@ -103,7 +103,19 @@ func (a *Archiver) Fit() error {
 	}) {
 		return nil
 	}
-	return a.lack(relied, lost)
+	return a.lack(relied, lost, a.Host.State().WrittenOff)
+}
+
+// FoundAllBut reports whether a node that owes its volumes has found them, but for those that nobody supplies and that a write-off
+// names. That may be one which is yet to be ordered, since it takes this node's vote. A nil Archiver has found none.
+func (a *Archiver) FoundAllBut(writtenOff ledger.Spans) bool {
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	surveyed := a.stocksThat(func(s *stock) bool { return s.surveyed })
+	return len(surveyed) > 0 && a.lack(surveyed, doubtful, writtenOff) == nil
 }
 
 func (a *Archiver) debt() error {
@@ -122,14 +134,14 @@ func (a *Archiver) stockOf(site *cold.Site) *stock {
 }
 
 // lack fails if some file has so grave a flaw in each of some archives. a.mu is held.
-func (a *Archiver) lack(among []*stock, grave flaw) error {
+func (a *Archiver) lack(among []*stock, grave flaw, writtenOff ledger.Spans) error {
 	if len(among) == 0 {
 		return nil
 	}
 	best := slices.MinFunc(among, func(x, y *stock) int { return len(x.flaws) - len(y.flaws) })
 	for f := range best.flaws {
 		held := slices.ContainsFunc(among, func(s *stock) bool {
-			return s.flaws[cold.File{Site: s.site, Volume: f.Volume, Kind: f.Kind}] < grave || a.givenUp(s, f.Volume)
+			return s.flaws[cold.File{Site: s.site, Volume: f.Volume, Kind: f.Kind}] < grave || a.givenUp(s, f.Volume, writtenOff)
 		})
 		switch {
 		case held:
@@ -143,8 +155,8 @@ func (a *Archiver) lack(among []*stock, grave flaw) error {
 }
 
 // givenUp reports whether all of a volume's trades are written off, and a search has failed. A write-off alone proves no loss.
-func (a *Archiver) givenUp(s *stock, number uint64) bool {
-	return s.stranded && a.Host.State().WrittenOff.Covers(a.positions(number)...)
+func (a *Archiver) givenUp(s *stock, number uint64, writtenOff ledger.Spans) bool {
+	return s.stranded && writtenOff.Covers(a.positions(number)...)
 }
 
 func (a *Archiver) positions(number uint64) ledger.Spans {
@@ -159,9 +171,8 @@ func (a *Archiver) change(site *cold.Site, do func(*stock)) {
 	wasFit, wasWhole := a.Fit() == nil, a.Whole() == nil
 	a.mu.Lock()
 	do(a.stockOf(site))
-	surveyed := a.stocksThat(func(s *stock) bool { return s.surveyed })
-	paid := a.Store.OwesVolumes() && len(surveyed) > 0 && a.lack(surveyed, doubtful) == nil
 	a.mu.Unlock()
+	paid := a.Store.OwesVolumes() && a.FoundAllBut(a.Host.State().WrittenOff)
 	if paid {
 		a.settling.Do(func() {
 			if a.Store.SettleVolumes() == nil { // an error stops the store
@@ -199,7 +210,7 @@ func (a *Archiver) noteFlaw(f cold.File, found flaw) {
 // noteLoss is noteFlaw for a loss that no survey has found. Losses come together, so one that is news calls for a survey.
 func (a *Archiver) noteLoss(f cold.File) {
 	a.change(f.Site, func(s *stock) {
-		s.stale = s.stale || s.flaws[f] < doubtful && s.unchecked == 0
+		s.stale = s.stale || s.flaws[f] < doubtful
 		s.note(f, lost)
 	})
 }

@@ -280,7 +280,9 @@ func TestAWriteOffEndsTheDebtOfAVolumeThatNobodyHas(t *testing.T) {
 		delete(b.copies, m.catalogue.At(2).Name(r.Genesis.ID(), volume.Common))
 		m.run()
 		time.Sleep(settle)
-		m.wantVerdict("before the write-off", false, false)
+		if m.wantVerdict("before the write-off", false, false); m.FoundAllBut(m.positions(1)) || !m.FoundAllBut(m.positions(2)) {
+			t.Error("it would vote for a write-off of other trades, or not for one of these")
+		}
 		m.stop()
 		r.state.WrittenOff = ledger.Spans{}.With(m.positions(2)...)
 		m = m.restart(b)

@@ -1,0 +1,76 @@
+//go:build unix
+
+package node_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/archiver"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/archive"
+)
+
+type downArchive struct{ archive.Archive }
+
+func (downArchive) List(context.Context, string) ([]archive.Copy, error) {
+	return nil, errors.New("connection refused")
+}
+
+// A refusalWatch counts the requests for blocks that a node is refused as unavailable.
+type refusalWatch struct {
+	peer.Network
+	refused *atomic.Int64
+}
+
+func (w refusalWatch) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	reply, err := w.Network.Call(ctx, to, m, request)
+	if m.ID == remote.Blocks.ID && code.Of(err) == code.Unavailable {
+		w.refused.Add(1)
+	}
+	return reply, err
+}
+
+func TestADealerThatWasAwayReturnsWhileTheOthersArchivesAreDown(t *testing.T) {
+	knownbug.Fails(t, 406, `it needs a block that only archives have`, func(t *testing.T) {
+		r := newJoinRig(t)
+		r.up()
+		away, others := r.Nodes()[3], r.Nodes()[:3]
+		r.stop(away)
+		for range 4 {
+			r.save(1)
+		}
+		r.age()
+		for _, p := range others {
+			r.until(p, "dropped its volumes", func(*remote.StatusReply) bool { return r.baseOf(p).Gave(2) })
+		}
+		r.stop(others...)
+		sound := r.archive
+		r.archive = func(p devnet.Process) archiver.Options {
+			options := sound(p)
+			if p != away {
+				options.Archives[0] = downArchive{options.Archives[0]}
+			}
+			return options
+		}
+		r.start(others...)
+		for _, p := range others {
+			r.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
+		}
+		var refused atomic.Int64
+		r.network = func(_ devnet.Process, n peer.Network) peer.Network { return refusalWatch{n, &refused} }
+		r.start(away)
+		r.until(away, "caught up", func(s *remote.StatusReply) bool {
+			if !s.CaughtUp && refused.Load() >= 4*int64(len(others)) {
+				t.Fatal("it needs a block that only archives have")
+			}
+			return s.CaughtUp
+		})
+	})
+}
