@@ -1,0 +1,17 @@
+# 405. A dealer that owed a volume which nobody had could never vote
+
+**Status: fixed.**
+
+**Found by.** An independent reviewer, a model, by reading.
+
+**How it showed.** On real processes, with one volume's columns gone from all four archives and two dealers wiped, the write-off could not be ordered.
+
+**Cause.** No write-off excused an owed volume, ordered or not, and nothing named its positions.
+
+**Fix.** The log names the positions of lost volumes once a search has failed. A volume that a write-off covers then ends the debt, and one that is yet to be ordered frees the vote. Over f wiped dealers also abstain for their lost signing records, so that case needs the runbook's `vote-anyway-at-N` too.
+
+**Tests.** `TestAWriteOffEndsTheDebtOfAVolumeThatNobodyHas`.
+
+**Cost.** None.
+
+**What is left.** `sealed status` does not list these positions as stuck. A volume has a million trades, of which few may be lost, and unmounted archives look the same, so a write-off of all that is stuck must not include them.
