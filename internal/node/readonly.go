@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/sealed/internal/net/follow"
-	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/overlay"
@@ -132,8 +131,7 @@ func (fo *follower) skim(head ledger.Chain, run []ledger.Block) []ledger.Block {
 	}
 	fo.queue.skipTo(head)
 	if epoch := head.Committee.Epoch; epoch > fo.rotation.sitting() {
-		fo.rotation.succeeded.Store(epoch) // the keeper then erases from memory and from the overlay alone
-		fo.rotation.beginGrace(epoch)
+		fo.rotation.succeed(epoch) // the keeper then erases from memory and from the overlay alone
 	}
 	fo.changed.raise()
 	return nil
@@ -191,7 +189,7 @@ func (rp *replica) eraseBeneath() {
 		changed := rp.changed.next()
 		if first := rp.readOnly.sealedIn.Load(); first > erased {
 			erased = first
-			rp.must(custody.Erase(c.custody(), first), "erasing from the full disk")
+			rp.must(rp.sentry.Erase(first), "erasing from the full disk")
 			needed := func(epoch uint64) bool { return epoch >= first }
 			rp.must(store.DestroyKeyShares(c.FS, c.FS.PathJoin(c.Dir, KeySharesDir), needed), "removing old key shares")
 		}

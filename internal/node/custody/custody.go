@@ -69,6 +69,8 @@ type Config struct {
 	// Volatile says that what is written to Files will not outlast the Keeper, as on an overlay.
 	// The Keeper then makes no key and sends nothing, since the node could not stand by either.
 	Volatile bool
+	// Sentry erases from the real disks what the Keeper cannot. If it is nil, the Keeper gets one that never runs.
+	Sentry *Sentry
 }
 
 // A Host is the node, as its Keeper sees it. State, Sitting and Changed must not wait for a disk.
@@ -105,10 +107,11 @@ type Host interface {
 type Keeper struct {
 	Config
 	ring        *keyring.Ring
-	participant *handover.Participant // only drive touches it, and the fields below
-	keyFile     []byte                // what the key file should contain; nil if it is lost
-	spare       []byte                // what the spare should contain; nil if there is none yet
-	seated      uint64                // one more than the epoch that the host was last told of
+	participant *handover.Participant    // only drive touches it, and the fields below
+	keyFile     []byte                   // what the key file should contain; nil if it is lost
+	spare       []byte                   // what the spare should contain; nil if there is none yet
+	seated      uint64                   // one more than the epoch that the host was last told of
+	beneath     map[uint64]*offerBeneath // by epoch; empty unless the Keeper is volatile
 	alarm       alarm
 	stagger     stagger
 	fanOut      fanOut
@@ -123,10 +126,15 @@ type Keeper struct {
 // node's own disk has it. A node whose key file is lost opens all the same, locked out. One
 // whose secrets of an epoch are lost gets new ones at the next handover.
 func Open(c Config, s *ledger.State) (k *Keeper, err error) {
+	if c.Sentry == nil {
+		c.Sentry = NewSentry(c, nil)
+	}
+	defer c.Sentry.lock()()
 	err = wiping(func() error {
 		k, err = open(c, s)
 		return err
 	})
+	c.Sentry.keeper, c.Sentry.runs = k, false
 	return k, err
 }
 
@@ -165,6 +173,12 @@ func open(c Config, s *ledger.State) (*Keeper, error) {
 	k.spare, _ = disk.Read(c.FS, k.sparePath()) // a bad one is made again; Load has synced the folder
 	k.participant.LoadSpare(k.spare)
 	k.participant.Found(k.loadFoundingKey(s.Committee))
+	if c.Volatile {
+		k.beneath = make(map[uint64]*offerBeneath)
+		for epoch, attempt := range k.participant.Offers() {
+			k.beneath[epoch] = &offerBeneath{attempt: attempt}
+		}
+	}
 	k.lockedOut.Store(k.participant.LockedOut())
 	k.show()
 	return k, nil
@@ -183,16 +197,11 @@ func newKeeper(c Config) *Keeper {
 
 // Close erases the secrets from memory, since the process may go on. Run must have returned.
 func (k *Keeper) Close() {
+	k.Sentry.watch(nil, false)
 	k.participant.Erase()
 	k.ring.Close()
 	clear(k.keyFile)
 	wipe.HeapSoon()
-}
-
-// Erase durably erases the secrets of the epochs before sitting, which is at least 1, from files that no Keeper writes to.
-func Erase(c Config, sitting uint64) error {
-	k := newKeeper(c)
-	return errors.Join(k.ring.Retire(sitting), wiping(k.destroyFoundingKey))
 }
 
 // LockedOut reports whether the node's key is not the one that the ledger lists.
@@ -203,6 +212,7 @@ func (k *Keeper) LastSeated() uint64 { return k.participant.LastSeated() }
 
 // Run works until ctx ends, which is no error, or until the disk is in doubt.
 func (k *Keeper) Run(ctx context.Context, host Host) error {
+	k.Sentry.watch(k, true)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return k.drive(ctx, host) })
 	tasks.Go(func() error { return k.retire(ctx, host) })
@@ -291,10 +301,10 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 
 func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	in.TipMs = s.Tip.TimeMs
+	k.participant.Forget(host.Sitting()) // the state may be far from the closing block
 	tookReset := false
 	if k.Volatile {
 		in.CaughtUp, in.Ready = false, false
-		k.participant.Forget(host.Sitting()) // the state may never reach the closing block
 	} else {
 		tookReset = k.takeReset(s)
 	}
@@ -305,7 +315,7 @@ func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	if tookReset {
 		return disk.Shred(k.KeyFS, k.Key+keyring.ResetSuffix)
 	}
-	return nil
+	return k.dropBeneath(s, host.Sitting())
 }
 
 func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {

@@ -101,6 +101,17 @@ func (r *Ring) Peek() []byte {
 	return join(parts)
 }
 
+// PeekUnmixed is Peek, but returns nil if the files are not all one node's, or not all of this version.
+func (r *Ring) PeekUnmixed() []byte {
+	pairs, err := r.readAll(0)
+	parts := partsOf(pairs)
+	defer erase(parts)
+	if errors.Is(err, code.BadConfig) || errors.Is(err, code.Malformed) {
+		return nil
+	}
+	return join(parts)
+}
+
 // A pair is what was found in an epoch's two files.
 type pair struct {
 	epoch   uint64
@@ -306,6 +317,13 @@ func (r *Ring) Retire(first uint64) error {
 	}
 	defer r.saving.Unlock()
 	return r.remove(retired)
+}
+
+// Drop durably erases one epoch's files. Unlike a retired epoch, it may be saved again.
+func (r *Ring) Drop(epoch uint64) error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	return r.remove(func(other uint64) bool { return other == epoch })
 }
 
 // remove erases some epochs' files. The caller holds r.saving.

@@ -1,0 +1,139 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/vault"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+const (
+	// askEvery is the pause between the nodes that a Sentry asks, however slowly they answer.
+	askEvery = 500 * time.Millisecond
+	// askFor is how long one has to answer, and maxAsked how many can be keeping the Sentry waiting.
+	askFor   = 10 * time.Second
+	maxAsked = 12
+)
+
+// A holding is what is public of the secrets that a node has for an epoch.
+type holding struct {
+	epoch      uint64
+	seat       int
+	chainShare group.Encoded // times the generator; zero if it has only keys
+}
+
+func (h holding) hasShare() bool { return h.chainShare != group.Encoded{} }
+
+// madeBeside reports whether a verified certificate was made with shares of the same sharing as h's.
+// A thief of another epoch's shares has the chain key, but cannot pass this without h's share.
+func (h holding) madeBeside(c *committee.Certificate) bool {
+	shares := make([]group.Point, len(c.Vouches))
+	for i, v := range c.Vouches {
+		shares[i], _ = v.Share.Decode()
+	}
+	return c.Summary.Epoch == h.epoch && new(group.MultiMul(vault.Weights(c.Seats, h.seat), shares)).Encode() == h.chainShare
+}
+
+// An inquiry seeks proof that the committee after a holding's has sealed a block. Its signers
+// then have the closing block on their disks, and with it their shares.
+type inquiry struct {
+	holding
+	sentry *Sentry
+	ctx    context.Context
+	cancel context.CancelFunc
+	calls  errgroup.Group
+	queue  []remote.Node
+	spared sync.Map // the addresses that are being asked, or have lied
+	proven sync.Once
+
+	walker *ledger.Verifier                       // stands in for the share, if the holding has none
+	next   atomic.Pointer[ledger.ProvenCommittee] // nil until it is proven
+}
+
+func (s *Sentry) inquire(ctx context.Context, h holding) *inquiry {
+	q := &inquiry{holding: h, sentry: s, walker: ledger.NewVerifier(s.c.Genesis)}
+	q.ctx, q.cancel = context.WithCancel(ctx)
+	q.calls.SetLimit(maxAsked)
+	return q
+}
+
+func (q *inquiry) end() {
+	if q != nil {
+		q.cancel()
+		q.calls.Wait()
+	}
+}
+
+// askOne turns to the next node: of the dealers, of the seeds, and then of genesis.
+func (q *inquiry) askOne(dealers []committee.Node) {
+	c := &q.sentry.c
+	others := func(nodes []committee.Node) (others []remote.Node) {
+		for _, n := range nodes {
+			if n.Key != c.ID {
+				others = append(others, remote.At(c.Network, n))
+			}
+		}
+		const enough = 8 // so that no list whose nodes have all gone keeps it from the others for long
+		return follow.Shuffled(others)[:min(len(others), enough)]
+	}
+	if len(q.queue) == 0 {
+		q.queue = slices.Concat(others(dealers), remote.Seeds(c.Network, q.sentry.seeds), others(slices.Concat(c.Genesis.Pools...)))
+	}
+	for len(q.queue) > 0 {
+		from := q.queue[0]
+		q.queue = q.queue[1:]
+		if _, spared := q.spared.Load(from.Addr); spared {
+			continue
+		}
+		q.calls.TryGo(func() error {
+			q.spared.Store(from.Addr, true)
+			err := q.ask(from)
+			if err == nil {
+				q.proven.Do(func() { q.sentry.succeeded(q.epoch + 1) })
+			}
+			if refusal := code.Of(err); refusal != code.BadCommittee && refusal != code.BadBlock && refusal != code.Malformed {
+				q.spared.Delete(from.Addr)
+			}
+			return nil
+		})
+		return
+	}
+}
+
+// ask returns nil if one node gives the proof.
+func (q *inquiry) ask(from remote.Node) error {
+	ctx, cancel := context.WithTimeout(q.ctx, askFor)
+	defer cancel()
+	g, next := q.sentry.c.Genesis, q.next.Load()
+	if next == nil {
+		verifier := q.walker
+		if q.hasShare() {
+			verifier = ledger.NewHintVerifier(g)
+		}
+		var err error
+		if next, err = follow.Learn(ctx, from, verifier, q.epoch+1); err != nil {
+			return err
+		}
+		if q.hasShare() && (next.Proof.Handover == nil || !q.madeBeside(&next.Proof.Handover.Outgoing)) {
+			return code.BadCommittee.Errorf("%s proves a handover by other dealers than this node's peers", from.Name)
+		}
+		q.next.Store(next)
+	}
+	closed := ledger.Chain{Ledger: g.ID(), Committee: next.Committee, Tip: next.Proof.Last().Header}
+	first, err := from.Block(ctx, closed.Tip.Height+1)
+	if err != nil {
+		return err
+	}
+	return closed.Check(first)
+}

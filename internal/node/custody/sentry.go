@@ -1,0 +1,164 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/base/wipe"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/keyring"
+)
+
+const (
+	// firstLook lets an ordinary start catch up before the Sentry asks anybody.
+	firstLook = time.Second
+	// lastLook is how long a node that cannot start stays up for its Sentry.
+	lastLook = 3 * time.Second
+)
+
+// A Sentry erases the secrets of epochs whose closing blocks the node is far from having: while it opens its
+// history, waits for an archive or a snapshot, or replays. It needs only the files of secrets and the network.
+type Sentry struct {
+	c     Config // has the real file systems
+	seeds []string
+	ward  atomic.Pointer[Ward]
+	first atomic.Uint64 // the epochs before it are proven to be over
+
+	turn   chan struct{} // held while a Keeper opens, and while secrets are erased
+	keeper *Keeper       // the one that is open, or nil
+	runs   bool          // it has been started, and so erases from memory by itself
+}
+
+// A Ward is a running node, as its Sentry sees it. Neither function may wait.
+type Ward struct {
+	// Lagging returns the latest dealers that the node knows of, or nil if it is near the ledger's tip.
+	Lagging func() []committee.Node
+	// Succeeded is told that the committee of an epoch has sealed a block.
+	Succeeded func(epoch uint64)
+}
+
+// NewSentry returns the Sentry of a node's files. Seeds are addresses to ask, besides the nodes of genesis.
+func NewSentry(c Config, seeds []string) *Sentry {
+	return &Sentry{c: c, seeds: seeds, turn: make(chan struct{}, 1)}
+}
+
+func (s *Sentry) lock() (unlock func()) {
+	s.turn <- struct{}{}
+	return func() { <-s.turn }
+}
+
+// Serve has the Sentry work for a running node, until ctx ends. With none it takes the node to be lagging.
+func (s *Sentry) Serve(ctx context.Context, w Ward) {
+	s.ward.Store(&w)
+	defer s.ward.Store(nil)
+	w.Succeeded(s.first.Load())
+	<-ctx.Done()
+}
+
+// Run watches until ctx ends.
+func (s *Sentry) Run(ctx context.Context) {
+	var asking *inquiry
+	defer func() { asking.end() }()
+	var caughtUp bool
+	for pause := firstLook; follow.Sleep(ctx, pause); {
+		var dealers []committee.Node
+		if w := s.ward.Load(); w != nil {
+			if dealers = w.Lagging(); dealers == nil {
+				asking.end()
+				asking, caughtUp, pause = nil, true, firstLook
+				continue
+			}
+		}
+		pause = askEvery
+		held, ok := s.oldest()
+		// Without a share to check the proof against, a liar's claim to be ahead must not put a winner's keys at stake.
+		if !ok || caughtUp && !held.hasShare() {
+			continue
+		}
+		if asking == nil || asking.holding != held {
+			asking.end()
+			asking = s.inquire(ctx, held)
+		}
+		asking.askOne(dealers)
+	}
+}
+
+// Linger is for a node that has failed to start, and may do so for good. If it holds secrets, Run gets time for one look.
+func (s *Sentry) Linger(ctx context.Context) {
+	if _, ok := s.oldest(); ok {
+		follow.Sleep(ctx, lastLook)
+	}
+}
+
+// oldest describes the earliest epoch's secrets in the node's files.
+func (s *Sentry) oldest() (held holding, ok bool) {
+	held.epoch = math.MaxUint64
+	wipe.Stack[wipe.Medium](func() {
+		data := keyring.New(s.c.place()).PeekUnmixed()
+		defer clear(data)
+		var saved handover.Saved
+		ours := wire.Unmarshal(data, &saved) == nil && saved.Ledger == s.c.Genesis.ID() && saved.Identity == s.c.ID
+		for _, k := range saved.Secrets {
+			if ours && k.Epoch >= s.first.Load() && k.Epoch < held.epoch {
+				held, ok = holding{epoch: k.Epoch, seat: k.Seat}, true
+				if k.Shares != nil {
+					held.chainShare = new(group.Point).BaseMul(&k.Shares.Draw).Encode()
+				}
+			}
+			k.Erase()
+		}
+	})
+	return held, ok
+}
+
+// succeeded acts on the proof that the committee of an epoch has sealed a block.
+func (s *Sentry) succeeded(epoch uint64) {
+	s.c.Log.Info("the next committee has sealed a block, so an epoch's secrets go before this node has caught up", "epoch", epoch-1)
+	s.first.Store(epoch)
+	if w := s.ward.Load(); w != nil {
+		w.Succeeded(epoch)
+	}
+	if err := s.Erase(epoch); err != nil {
+		s.c.Log.Error("could not erase every file of old secrets; change the disk that fails, and destroy it", "error", err)
+	}
+}
+
+// Erase durably erases the secrets of the epochs before sitting, which is at least 1, from the real disks.
+func (s *Sentry) Erase(sitting uint64) error {
+	defer s.lock()()
+	defer wipe.HeapSoon()
+	k := s.keeper
+	if k != nil && !s.runs {
+		wipe.Stack[wipe.Medium](func() {
+			k.participant.Forget(sitting)
+			k.show()
+		})
+	}
+	var err error
+	if k != nil {
+		if err = k.ring.Retire(sitting); !k.Volatile {
+			return err
+		}
+	}
+	beneath := newKeeper(s.c)
+	return errors.Join(err, beneath.ring.Retire(sitting), wiping(beneath.destroyFoundingKey))
+}
+
+// drop erases from the real disks what a volatile Keeper found there for an epoch.
+func (s *Sentry) drop(epoch uint64) error {
+	defer s.lock()()
+	return newKeeper(s.c).ring.Drop(epoch)
+}
+
+// watch notes which Keeper is open, and whether it runs.
+func (s *Sentry) watch(k *Keeper, runs bool) {
+	defer s.lock()()
+	s.keeper, s.runs = k, runs
+}

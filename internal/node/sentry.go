@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/internal/node/custody"
+	"tidewater.example/sealed/internal/protocol/committee"
+)
+
+// This file connects custody's Sentry to the node.
+
+// A node that has caught up once lags again if it adds a block of over replayAge, and until it has added no such block for replayPause.
+const (
+	replayAge   = 3 * time.Second
+	replayPause = 10 * time.Second
+)
+
+// postSentry gives c a Sentry, which watches until stop returns.
+func (c *Config) postSentry(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	sentry := custody.NewSentry(c.custody(), c.Seeds)
+	c.sentry = sentry
+	var watching sync.WaitGroup
+	watching.Go(func() { sentry.Run(ctx) })
+	return func() {
+		cancel()
+		watching.Wait()
+	}
+}
+
+// heedSentry runs for as long as the node serves.
+func (fo *follower) heedSentry() {
+	var height uint64
+	var replayed time.Time
+	lagging := func() []committee.Node {
+		v, ahead := fo.now(), fo.sources.ahead.Load()
+		if height > 0 && v.Tip.Height > height && time.Since(time.UnixMilli(int64(v.Tip.TimeMs))) > replayAge {
+			replayed = time.Now()
+		}
+		height = v.Tip.Height
+		if fo.caughtUp.Load() && time.Since(replayed) > replayPause && (ahead == nil || ahead.Epoch <= v.Committee.Epoch) {
+			return nil
+		}
+		return fo.sources.latestDealers(v)
+	}
+	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, Succeeded: fo.rotation.succeed})
+}
