@@ -10,10 +10,8 @@ import (
 // Settings are what GODEBUG must end with. The runtime reads them only from the environment, at its start.
 const Settings = "clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1"
 
+// enabled says that the process began with the Settings. If not, nothing here wipes or costs anything.
 var enabled = strings.HasSuffix(","+os.Getenv("GODEBUG"), ","+Settings)
-
-// Enabled reports whether the process began with the Settings. If not, nothing here wipes or costs anything.
-func Enabled() bool { return enabled }
 
 // Enable starts the program again with the Settings, under the same process ID. It returns
 // only if they are in force already, or with an error. Call it before the program has done anything.
