@@ -45,6 +45,7 @@ func CreateKeyFile(path string, f *ratchet.File) error {
 func SaveKeyFile(fsys disk.FS, path string, content []byte) error {
 	data := twice(content)
 	defer clear(data)
+	defer file{fsys, path}.mark()
 	return disk.ReplaceRaw(fsys, path, data)
 }
 

@@ -251,7 +251,7 @@ func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err 
 	if intact && !r.stale[f.path] || epoch < r.first.Load() || r.held[epoch] == nil {
 		return false, nil
 	}
-	if err := disk.Replace(f.fs, f.path, r.held[epoch]); err != nil {
+	if err := f.replace(r.held[epoch]); err != nil {
 		return false, err
 	}
 	delete(r.stale, f.path)
@@ -291,7 +291,7 @@ func (r *Ring) write(epoch uint64) error {
 	var writes errgroup.Group
 	for _, f := range r.place.pairOf(epoch) {
 		writes.Go(func() (err error) {
-			wipe.Stack[wipe.Shallow](func() { err = disk.Replace(f.fs, f.path, r.held[epoch]) })
+			wipe.Stack[wipe.Shallow](func() { err = f.replace(r.held[epoch]) })
 			return err
 		})
 	}
