@@ -11,7 +11,7 @@ import (
 func (g *gateway) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
 	id := g.verifier.Ledger()
 	status := &api.StatusResponse{
-		Ledger: id[:], Ready: g.ready.Load(), Roster: g.members.roster.Load().Number, StaleRoster: g.lackedRoster() > 0,
+		Ledger: id[:], Ready: g.serving(), Roster: g.members.roster.Load().Number, StaleRoster: g.lackedRoster() > 0,
 		Unsaved: uint32(g.limiters.unsaved()), Window: uint32(g.limiters.trades.Places()), Seconds: g.metrics.minute.read(),
 	}
 	e, tip := g.sitting.Load(), g.recent.tip()

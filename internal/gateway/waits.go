@@ -14,7 +14,10 @@ func (g *gateway) waits() (waits []stall.Wait) {
 		return []stall.Wait{{For: "tip", Detail: "no quorum of dealers has shown this gateway a recent block"}}
 	}
 	all := e.scope.Size.All()
-	if !g.ready.Load() {
+	if g.tips.unproven() {
+		waits = append(waits, stall.Wait{For: "tip", Detail: "a quorum of dealers is within reach, but too few of them vote; `sealed status` names those that do not"})
+	}
+	if !g.ready.Load() && (g.members.hasRoster() || g.lackedRoster() == 0) {
 		down := all &^ quorum.Seats(e.up.Load())
 		waits = append(waits, stall.Wait{For: "links", From: e.committee.Names(down), Detail: "too few dealers that have keys are within reach"})
 	}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/follow"
+)
+
+const (
+	// proofEvery is how long the ledger may be quiet before the gateway asks for a proof of its own accord.
+	proofEvery = 10 * time.Second
+	// unprovenFor is how long every proof must have failed before the gateway says that it is not ready.
+	unprovenFor = 10 * time.Second
+)
+
+// A tipWatch knows whether a quorum of dealers votes, which their links alone do not show. Its times are Unix nanoseconds.
+type tipWatch struct {
+	provenAt     atomic.Int64
+	failingSince atomic.Int64 // 0 if the last proof succeeded
+}
+
+func (w *tipWatch) note(err error) {
+	if now := time.Now().UnixNano(); err != nil {
+		w.failingSince.CompareAndSwap(0, now)
+	} else {
+		w.provenAt.Store(now)
+		w.failingSince.Store(0)
+	}
+}
+
+// unproven reports whether members have long been unable to trade by name, which takes a proof of the tip.
+func (w *tipWatch) unproven() bool {
+	since := w.failingSince.Load()
+	return since != 0 && time.Since(time.Unix(0, since)) >= unprovenFor
+}
+
+// watchTip keeps the verdict fresh while no member asks, until ctx ends.
+func (g *gateway) watchTip(ctx context.Context) {
+	for follow.Sleep(ctx, time.Second) {
+		quiet := min(g.stillFor(), time.Since(time.Unix(0, g.tips.provenAt.Load()))) >= proofEvery
+		if g.ready.Load() && (quiet || g.tips.failingSince.Load() != 0) {
+			var challenge digest.Hash
+			rand.Read(challenge[:])
+			_, _, _ = g.challenges.Ask(ctx, challenge) // proveTip notes the result
+		}
+	}
+}
+
+// serving is what the gateway tells others of itself. It takes trades even while the tip is unproven, since liars may vote and not attest.
+func (g *gateway) serving() bool { return g.ready.Load() && !g.tips.unproven() }
