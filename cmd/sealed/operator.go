@@ -85,6 +85,7 @@ type operatorReset struct {
 	// because too late a time prolongs the worth of a copy of the reset. Give it only when the node's log names
 	// one, and sealed status agrees. See journal/bugs/121-no-reset-on-a-ledger-dated-ahead.md.
 	LedgerTime time.Time `placeholder:"TIME" help:"Count the expiry from this time, if sealed status shows that the ledger is dated far ahead."`
+	After      uint64    `placeholder:"N" help:"The node's generation on the ledger, if its log names one."`
 }
 
 func (c *operatorReset) Run() error {
@@ -101,7 +102,7 @@ func (c *operatorReset) Run() error {
 			return code.BadConfig.Errorf("--spare: %v; copy the file again", err)
 		}
 	}
-	if err := c.Dir.Reset(node, spare, out, time.Now(), c.LedgerTime); err != nil {
+	if err := c.Dir.ResetAfter(c.After, node, spare, out, time.Now(), c.LedgerTime); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s. It holds the node's new key, so keep no copy. The node takes it up while it is locked out, "+

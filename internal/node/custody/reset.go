@@ -3,6 +3,7 @@ package custody
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -52,13 +53,17 @@ func (k *Keeper) raiseAlarm(s *ledger.State) {
 	}
 }
 
-// resetCommand returns what the operator should run. A reset expires by the ledger's time, which the tool cannot see.
+// resetCommand returns what the operator should run. A reset expires by the ledger's time, and must exceed
+// the node's generation there. The tool sees neither, and takes both from its clock.
 func (k *Keeper) resetCommand(s *ledger.State) string {
-	dated := time.UnixMilli(int64(s.Tip.TimeMs))
-	if time.Until(dated) < farAhead {
-		return k.ResetCommand
+	command := k.ResetCommand
+	if dated := time.UnixMilli(int64(s.Tip.TimeMs)); time.Until(dated) >= farAhead {
+		command += " --ledger-time " + dated.UTC().Format(time.RFC3339)
 	}
-	return k.ResetCommand + " --ledger-time " + dated.UTC().Format(time.RFC3339)
+	if e := s.Handover.KeyEntry(k.ID); e != nil && e.Generation > uint64(time.Now().Add(time.Minute).Unix()) {
+		command += fmt.Sprint(" --after ", e.Generation)
+	}
+	return command
 }
 
 // takeReset offers the participant the operator's reset file, if the node is locked out

@@ -26,6 +26,18 @@ const resetLife = 24 * time.Hour
 // The ledger judges the expiry by its own time, so ledgerTime must give that if it is far ahead, and may
 // otherwise be zero. Such a ledger's time advances at half speed, and half a day of it lasts a true day.
 func (f Folder) Reset(node *config.Node, spare []byte, out string, now, ledgerTime time.Time) error {
+	return f.ResetAfter(0, node, spare, out, now, ledgerTime)
+}
+
+// lastGeneration is about the year 10000, which no clock passes. The node's word for more would let its thief use up all generations.
+const lastGeneration = 1 << 38
+
+// ResetAfter is Reset for a node whose generation on the ledger is known. A fast clock may have put that ahead
+// of the time, and a folder from a backup does not remember it. The spare's generations count too.
+func (f Folder) ResetAfter(after uint64, node *config.Node, spare []byte, out string, now, ledgerTime time.Time) error {
+	if after = max(after, ratchet.GenerationIn(spare)); after > lastGeneration {
+		return code.BadConfig.Errorf("no reset has had the generation %d that the spare or --after names; do without them, and find out who wrote it", after)
+	}
 	g, err := genesis.Load(node.Genesis)
 	if err != nil {
 		return err
@@ -43,7 +55,7 @@ func (f Folder) Reset(node *config.Node, spare []byte, out string, now, ledgerTi
 		return err
 	}
 	expiresMs := uint64(max(now.Add(resetLife).UnixMilli(), ledgerTime.Add(resetLife/2).UnixMilli(), 0))
-	reset := ratchet.Reset(g.ID(), node.ID, generation, expiresMs, operator, rand.Reader)
+	reset := ratchet.Reset(g.ID(), node.ID, max(generation, after+1), expiresMs, operator, rand.Reader)
 	defer reset.Erase()
 	if spare != nil {
 		if err := reset.Recover(g.ID(), operator, spare); err != nil {

@@ -147,3 +147,21 @@ func TestResetRefusesAndWritesNothing(t *testing.T) {
 		t.Error("a refused reset left a file")
 	}
 }
+
+func TestAFolderFromABackupOutranksAResetByAFastClock(t *testing.T) {
+	r, now := newResetter(t), time.Unix(1_800_000_000, 0)
+	reset := func(after uint64, spare []byte, now time.Time) *ratchet.File {
+		out := filepath.Join(t.TempDir(), "key.reset")
+		check(t, os.RemoveAll(r.folders[0].path("generation")))
+		check(t, r.folders[0].ResetAfter(after, r.node, spare, out, now, time.Time{}))
+		file, _, err := keyring.ReadKeyFile(disk.OS, out)
+		check(t, errors.Join(err, r.post(&file.Pending.Note)))
+		return file
+	}
+	fast := reset(0, nil, now.AddDate(1, 0, 0))
+	var spare ratchet.Spare
+	spare.Follow(r.genesis.ID(), fast, r.table.Entry(r.node.ID), sign.PublicKey{})
+	bySpare := reset(0, wire.Marshal(&spare), now)
+	reset(bySpare.Generation, nil, now)
+	refused(t, r.folders[0].ResetAfter(1<<63, r.node, nil, filepath.Join(t.TempDir(), "key.reset"), now, time.Time{}), "no reset has had")
+}

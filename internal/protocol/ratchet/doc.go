@@ -21,7 +21,8 @@
 //
 // # Resets
 //
-//   - The tool takes the generation from the time of day, and always exceeds the last one that it used. It writes a
+//   - The tool takes the generation from the time of day, and always exceeds the last one that it used, those
+//     in the spare, and --after, which the alarm's command has if the ledger's generation is ahead of the time. It writes a
 //     new file beside the key file, and never overwrites one.
 //   - The tool lets a reset expire after a day. A proposer can date its block back, so voters also go by their own
 //     clocks, as for a decree, but give way once more than half of the seats have prepared the block. A node does

@@ -130,6 +130,18 @@ func (f *File) Recover(ledger digest.Hash, operator *sign.PrivateKey, spare []by
 	return nil
 }
 
+// GenerationIn returns the latest generation of the keys in an encoded spare, or 0.
+func GenerationIn(spare []byte) (latest uint64) {
+	var s Spare
+	if wire.Unmarshal(spare, &s) != nil {
+		return 0
+	}
+	for _, k := range s.keys {
+		latest = max(latest, k.Generation)
+	}
+	return latest
+}
+
 func (s *Spare) Code(c *wire.Codec) {
 	c.Version(1)
 	wire.Each(c, &s.keys, maxSpareKeys, func(k *sealedKey) {
