@@ -67,9 +67,10 @@ func runReadOnly(ctx context.Context, c Config, patience time.Duration) error {
 }
 
 // checkFree returns ENOSPC if the data folder's disk has less free than so many eighths of its reserve.
+// A file system that reports no size is not full for that.
 func (c *Config) checkFree(eighths uint64) error {
 	usage, err := c.FS.GetDiskUsage(c.Dir)
-	if err == nil && usage.AvailBytes <= reserveOf(usage.TotalBytes)*eighths/8 {
+	if err == nil && usage.TotalBytes > 0 && usage.AvailBytes <= reserveOf(usage.TotalBytes)*eighths/8 {
 		return syscall.ENOSPC
 	}
 	return nil
