@@ -30,6 +30,10 @@ func (s *State) CheckRetired(note []byte) error {
 	if rekey, ok := n.Body.(*Rekey); ok && s.seatsOldBuild(rekey) {
 		return code.Replayed.Errorf("%v offers keys from a build of version 1, which cannot vote beside this one; upgrade it", rekey.Node)
 	}
+	// Its offer was ordered before the upgrade, and nothing shows that its maker has followed.
+	if n.Body.kind() == kindAccept && s.phase == Dealing && s.offered.Has(n.Seat) && s.offers[n.Seat].Version < escrowVersion {
+		return code.Replayed.Errorf("the winner of seat %d offered keys from a build of version 1, so its accept does not count", n.Seat)
+	}
 	return nil
 }
 

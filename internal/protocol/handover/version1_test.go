@@ -44,6 +44,10 @@ func TestNoNewBlockSeatsAWinnerOfTheOldBuild(t *testing.T) {
 	if err := replayed.Apply(old, m.env()); err != nil || !replayed.offered.Has(0) {
 		t.Errorf("a sealed block with that offer does not replay: %v", err)
 	}
+	replayed.phase = Dealing
+	if err := replayed.CheckRetired(s.Scope().Sign(0, m.signingKey(), new(Accept))); code.Of(err) != code.Replayed {
+		t.Errorf("the accept of a winner that offered before the upgrade gets %v", err)
+	}
 	m.hold = func(from *node, _ *Note) bool { return from == m.dealer(0) }
 	m.until("lapse", 2*LapseMs, func() bool { return m.head().phase == Idle })
 	if err := m.head().Screen(old); err != nil {
