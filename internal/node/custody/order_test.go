@@ -77,3 +77,5 @@ func TestARekeyIsDurableBeforeItIsSent(t *testing.T) {
 		}
 	}
 }
+
+func (bystander) Sitting() uint64 { return 0 }
