@@ -143,6 +143,9 @@
 //   - spare. Holds: The node's keys, encrypted to its operator's key, for a reset. If it is lost: Written again
 //     from the key file.
 //
+//   - places. Holds: The paths at which the key file has lain, beside which twins may be left. If it is lost:
+//     Made afresh.
+//
 //   - engine/. Holds: The signing record: the dealer's height, round and lock. If it is lost: The dealer abstains
 //     for two blocks, and keeps its keys. If it is old, the dealer goes on from the copy in its watermark.
 //

@@ -1,0 +1,17 @@
+# 367. A moved key left a twin of the share behind
+
+**Status: fixed.**
+
+**Found by.** An independent reviewer, a model, by reading the guides.
+
+**How it shows.** An operator moved `key` alone. The node wrote a new twin beside it, and nothing ever erased the old one.
+
+**Cause.** The node did not know where its key had been.
+
+**Fix.** The file `places` in the data folder notes that. The node shreds a twin at a former place once the present one has a good twin of that epoch, or the epoch is over. It leaves another node's files, and those of an original whose copy it is.
+
+It cannot help if the data folder is lost in the same move, or if the old place is on another machine. Nor can it reach a file that a node wrote into a bare mount point, once the volume hides that.
+
+**Cost.** One small file, written when a path changes.
+
+**Tests.** `TestAMovedKeyLeavesNoTwinAndItsFolderIsMarked`.
