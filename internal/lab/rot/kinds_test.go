@@ -61,6 +61,8 @@ var fileKinds = []fileKind{
 	{name: "index table", pattern: "history/index/*.sst", fate: changing},
 	{name: "index manifest", pattern: "history/index/MANIFEST-*", fate: changing},
 	{name: "index options", pattern: "history/index/OPTIONS-*", fate: changing},
+	{name: "places of the key", pattern: "places", fate: changing},
+	{name: "mark against backups", pattern: "CACHEDIR.TAG", fate: changing},
 	{name: "scrub cursor", pattern: "scrub", fate: changing},
 
 	{name: "key lock", pattern: "key.lock", fate: empty},

@@ -218,9 +218,8 @@ func (k *Keeper) Run(ctx context.Context, host Host) error {
 	tasks.Go(func() error { return k.retire(ctx, host) })
 	tasks.Go(func() error { return k.sendResets(ctx) })
 	if k.FS == disk.OS && k.KeyFS == disk.OS {
-		keyring.MarkAgainstBackups(k.Dir, k.Key, k.FoundingKey)
 		tasks.Go(func() error {
-			k.followKeyFile(ctx, host)
+			k.tendFolders(ctx, host)
 			return nil
 		})
 	}

@@ -8,20 +8,26 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // PlacesName names the file in a data folder that has the folder's own path, and those of the key
 // files beside which twins may lie. The paths are parted by zero bytes.
 const PlacesName = "places"
 
-// followKeyFile erases the twins that a moved key file has left behind. It ends when there are none.
+// tendEvery is how long a mark against backups, or the note of the key's place, can be wrong.
+const tendEvery = time.Minute
+
+// tendFolders keeps the marks against backups, and erases the twins that a moved key file has left behind.
 // Their folder may be gone or broken, so no failure stops the node.
-func (k *Keeper) followKeyFile(ctx context.Context, host Host) {
+func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 	for told := false; ; told = true {
+		keyring.MarkAgainstBackups(k.Dir, k.Key, k.FoundingKey)
 		var done bool
 		err := wiping(func() (err error) {
 			done, err = k.eraseLeftTwins(host.Sitting())
@@ -30,15 +36,19 @@ func (k *Keeper) followKeyFile(ctx context.Context, host Host) {
 		if err != nil && !told {
 			k.Log.Error("could not erase the twins where the key file lay before; shred them by hand", "error", err)
 		}
-		if done || !follow.Sleep(ctx, mendEvery) {
+		pause := mendEvery
+		if done {
+			pause = tendEvery
+		}
+		if !follow.Sleep(ctx, pause) {
 			return
 		}
 	}
 }
 
 func (k *Keeper) eraseLeftTwins(sitting uint64) (done bool, err error) {
-	dir, _ := filepath.Abs(k.Dir)
-	key, _ := filepath.Abs(k.Key)
+	dir, _ := plain.Abs(k.Dir)
+	key, _ := plain.Abs(k.Key)
 	path := filepath.Join(dir, PlacesName)
 	record, _ := disk.Read(k.FS, path) // one that is lost is begun again
 	noted, places := strings.Split(string(record), "\x00"), []string{dir, key}
