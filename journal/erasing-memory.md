@@ -39,7 +39,14 @@ The guess had been that stacks would show too. Later work overwrote them in that
 
 ## Cost
 
-COST
+Seven dealers on three cores of a shared machine carried the peak workload at 800 trades a second for 20 s. Runs with and without wiping alternated.
+
+| | Dealers' µs a trade | Gateways', which do not wipe | A dealer's peak MB |
+|---|---|---|---|
+| Without | 806, 946, 885 | 514, 586, 566 | 91, 91, 91 |
+| With | 837, 861, 898 | 531, 546, 572 | 90, 89, 89 |
+
+The cost is within that noise. It was not measured at 64 dealers. Each erasure also forces up to three collections.
 
 ## What is left
 
