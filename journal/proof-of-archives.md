@@ -19,7 +19,7 @@ There are three questions, because an archive that fails must hold up no save or
 | Was never read by this node | No | No | Not in a new committee, or after a wipe |
 | Is being surveyed | No | After 5 s | Yes |
 | Is down, hung or unmounted | No | Yes | Yes |
-| Lacks a file | No | No | Yes |
+| Lacks a file, other than one of seals | No | No | Yes |
 | Lacks one that no seat supplies, or garbles what is put | No | Yes | Yes |
 | Has had the file again for under a wait | No | Yes | Yes |
 
@@ -49,8 +49,20 @@ either it is that folder, or the mount will bring all that back. It never counts
 - The probe first opened files while the node still owed its volumes, which an older test forbids. It now only lists then.
 - A refill waited 30 s on a hung old archive for each file, though its own survey was by then apart.
 
+A tester, a model, then attacked the design on real processes, and found six faults. Five are fixed.
+
+| What happened | Fix | Test |
+|---|---|---|
+| A mount that was missing and then failed, or one lost file of seals on a read-only disk, stopped handovers | A failed look keeps the last verdict on the label. Seals do not count for offers | `TestAMountThatIsMissingAndThenFailsHoldsUpNoOffer`, `TestLostSealsHoldUpNoOffer` |
+| Bug 386 returned within the hour, since another fix had `Locate` look at its path | Archives have a form that does not | `TestLoadingAConfigDoesNotLookAtAnArchive` |
+| An old data folder voided the mark, so an archive that was down stopped saving | A mark that is ahead covers the whole catalogue | `TestAnOldDataFolderKeepsItsMark` |
+| A refill of a bare mount point filled the data's disk, which is what bug 225 had left | A folder without its label leaves a quarter of its disk free, or 16 GiB | `TestABareMountPointDoesNotFillTheDiskBeneath` |
+| A restart cut a move's wait short | A file that the mark doubts waits again | `TestARestartDoesNotCutAMovesWaitShort` |
+
 ## What is left
 
+- e4252846 cannot read the new mark. After going back to it a node offers no keys until it has read its archive, so go back only while that is up.
+- An archive that has lost columns and refuses them keeps its nodes from offering keys. That is meant.
 - Evidence is up to 20 s old, and a loss of a few files under a running node waits for a probe, a read or the scrub.
 - A sibling that surveys just after another has put a file counts it at once. The one that put it still waits, and the guide asks for all nodes.
 - No survey was timed on more than a few hundred volumes.

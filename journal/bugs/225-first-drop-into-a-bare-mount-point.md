@@ -14,4 +14,4 @@
 
 **Cost.** One step in setting up a folder, and again after emptying it. Until then the node keeps its history, says why, and raises `SealedArchiveBacklog`.
 
-**What is left.** Nodes still put files into a folder with no label, and refill it, so that a lost archive heals with nobody there. That can fill the disk under a mount point.
+**What is left.** Nodes still put files into a folder with no label, and refill it, so that a lost archive heals with nobody there. They now [stop short](../proof-of-archives.md#wrong-guesses) of filling the disk under a mount point.

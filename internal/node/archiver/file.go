@@ -38,6 +38,7 @@ type fileState struct {
 	verified time.Time // when a copy was last read back in full, after the wait
 	metFalse bool      // a copy was false, so new ones are read at once too
 	skim     bool      // its pages' hashes are check enough
+	young    bool      // it was in doubt when the last run ended, so its copy may be new
 	mended   bool      // it was lost, and a new copy has been read once
 
 	nextLook time.Time // no listing before then would change anything

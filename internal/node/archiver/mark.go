@@ -32,6 +32,9 @@ func DoubtVolumes(s *store.Store, reader *cold.Reader, mark watermark.Verified, 
 // readBack returns what a mark says of an archive, if that is about this seat and these volumes.
 func readBack(mark watermark.Verified, reader *cold.Reader, archive string, seat int) watermark.ReadBack {
 	for _, r := range mark.Archives {
+		if last := reader.Catalogue.Last(); last != nil && r.Volumes > last.Number+1 { // the data folder is older than the mark
+			r.Volumes, r.Last = last.Number+1, last.Hash()
+		}
 		if last := reader.Catalogue.At(r.Volumes - 1); r.Archive == archive && last != nil && last.Hash() == r.Last && (seat < 0 || seat == mark.Seat) {
 			return r
 		}
@@ -54,7 +57,7 @@ func (a *Archiver) recall(site *cold.Site) *stock {
 	for _, number := range r.Doubted {
 		for _, f := range filesAt(site, number, a.mark.Seat) {
 			if number < a.droppedBefore {
-				s.flaws[f] = doubtful
+				s.flaws[f], s.recalled = doubtful, append(s.recalled, f)
 			}
 		}
 	}

@@ -39,6 +39,11 @@ const maxOffers = 16
 
 func (a *Archiver) mendVolumes(ctx context.Context) {
 	m := &mender{Archiver: a, loop: a.newLoop(ctx), doubts: make(map[cold.File]*fileState), pauses: make(map[*cold.Site]pause)}
+	for _, s := range a.stocks {
+		for _, f := range s.recalled {
+			m.doubt(f).young = true
+		}
+	}
 	for m.loop.sleep(a.poll()) {
 		if _, listed := a.seat(); listed { // a node that was replaced answers for no file
 			m.gather()
@@ -148,9 +153,9 @@ func (m *mender) mend(f *fileState) error {
 	switch {
 	case err != nil || f.verified.IsZero():
 		return err
-	case m.flawOf(f.File) == lost: // as before a drop, it is read once more after the wait
+	case m.flawOf(f.File) == lost || f.young: // as before a drop, it is read once more after the wait
 		m.Log.Info("an archive has a lost file again", "archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String(), "put", f.puts > 0)
-		f.mended, f.nextLook = true, time.Now().Add(m.Wait)
+		f.mended, f.young, f.nextLook = true, false, time.Now().Add(m.Wait)
 		m.noteFlaw(f.File, fresh)
 	default:
 		delete(m.doubts, f.File)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/volume"
 )
 
 // This file is the one judge of whether a node holds the volumes that it has dropped. The survey, the scrub and the
@@ -30,6 +31,8 @@ const (
 type stock struct {
 	site  *cold.Site
 	flaws map[cold.File]flaw
+
+	recalled []cold.File // the flaws that the mark had
 
 	marked  uint64 // the volumes that the mark vouches for
 	vouched bool   // those are all that were dropped before this run
@@ -144,7 +147,7 @@ func (a *Archiver) lack(among []*stock, grave flaw, writtenOff ledger.Spans) err
 			return s.flaws[cold.File{Site: s.site, Volume: f.Volume, Kind: f.Kind}] < grave || a.givenUp(s, f.Volume, writtenOff)
 		})
 		switch {
-		case held:
+		case held, grave == lost && f.Kind == volume.Seals: // a trade is rebuilt without its seal
 		case best.flaws[f] == fresh:
 			return fmt.Errorf("%v has its lost volumes again, and they count once they have lasted for %v", best.site, a.Wait)
 		default:

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/volume"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -409,4 +412,71 @@ func TestNothingIsDroppedIntoABucketThatABadNodeCouldEmpty(t *testing.T) {
 		time.Sleep(settle)
 		m.wantWhole()
 	})
+}
+
+func TestARestartDoesNotCutAMovesWaitShort(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		old, next := newBucket(), elsewhere{newBucket()}
+		m := r.settled(old).restart(old, next)
+		for time.Sleep(time.Second); m.count().lost > 0; {
+			time.Sleep(time.Second)
+		}
+		filled := time.Now()
+		if m.restart(old, next).untilMoved(); time.Since(filled) < DefaultWait-time.Second {
+			t.Errorf("it ended %v after the last put", time.Since(filled))
+		}
+	})
+}
+
+func TestAnOldDataFolderKeepsItsMark(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		m.stop()
+		m.SetVerified(watermark.Verified{Archives: []watermark.ReadBack{{Archive: b.String(), Volumes: m.catalogue.Len() + 3}}})
+		if b.set(down); m.restart(b).Store.OwesVolumes() {
+			t.Error("it owes volumes that it has read back")
+		}
+	})
+}
+
+func TestLostSealsHoldUpNoOffer(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		b.set(full)
+		b.with(func() { delete(b.copies, m.catalogue.At(0).Name(r.Genesis.ID(), volume.Seals)) })
+		m = m.restart(b)
+		time.Sleep(time.Minute)
+		m.wantVerdict("without a file of seals", false, true)
+	})
+}
+
+func TestAMountThatIsMissingAndThenFailsHoldsUpNoOffer(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		mem := disktest.NewMem()
+		labelled(t, mem)
+		var failing atomic.Bool
+		m := r.settled(archive.NewFolder(statless{mem, &failing}, "/archive"))
+		r.peersAway.Store(true)
+		r.blackout.Store(true)
+		ok(t, mem.RemoveAll("/archive"))
+		time.Sleep(time.Minute)
+		m.wantVerdict("without its mount", false, true)
+		failing.Store(true)
+		time.Sleep(time.Minute)
+		m.wantVerdict("once the mount fails", false, true)
+	})
+}
+
+type statless struct {
+	disk.FS
+	failing *atomic.Bool
+}
+
+func (s statless) Stat(name string) (vfs.FileInfo, error) {
+	if s.failing.Load() {
+		return nil, errors.New("transport endpoint is not connected")
+	}
+	return s.FS.Stat(name)
 }

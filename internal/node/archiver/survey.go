@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -41,9 +42,10 @@ type surveyor struct {
 	site    *cold.Site
 	surveys *rate.Limiter
 
-	left   []uint64     // the volumes that the survey has yet to check, in order
-	unread uint64       // those from this one up to droppedBefore are to be read in full
-	spare  atomic.Int64 // what is left of latestBytes
+	left    []uint64         // the volumes that the survey has yet to check, in order
+	checked [surveyStep]bool // those of the first of them that a failed step has finished
+	unread  uint64           // those from this one up to droppedBefore are to be read in full
+	spare   atomic.Int64     // what is left of latestBytes
 }
 
 func (a *Archiver) watchArchive(ctx context.Context, site *cold.Site) {
@@ -85,9 +87,8 @@ func (w *surveyor) begin() {
 func (w *surveyor) step(seat int) bool {
 	numbers := w.left[:min(len(w.left), surveyStep)]
 	before, err := w.setUp()
-	var done int
 	if err == nil && len(numbers) > 0 {
-		done, err = w.checkVolumes(numbers, seat)
+		err = w.checkVolumes(numbers, seat)
 	} else if err == nil {
 		err = w.probe(seat)
 	}
@@ -96,16 +97,26 @@ func (w *surveyor) step(seat int) bool {
 		after, err = w.setUp()
 	}
 	w.warn(w.ctx, "an archive gives no proof that it has the dropped volumes", errors.Join(err, after))
-	w.left = w.left[done:]
+	if err == nil {
+		w.left, w.checked = w.left[len(numbers):], [surveyStep]bool{}
+	}
 	var stale bool
 	w.change(w.site, func(s *stock) {
 		// What comes back after an outage, or comes or goes with a label, may not be what was there.
+		if err != nil {
+			before, after = s.unsafe, s.unsafe
+		}
 		moved := (before == nil) != (after == nil) || (s.unsafe == nil) != (after == nil)
+		if moved && after == nil { // what a bare mount point lacked is not known to be lost
+			for f, found := range s.flaws {
+				s.flaws[f] = min(found, doubtful)
+			}
+		}
 		s.stale = s.stale || moved || err != nil && len(numbers) == 0
 		s.away, s.unsafe, s.unchecked = err, after, uint64(len(w.left))
 		s.surveyed, stale = s.surveyed || len(w.left) == 0, s.stale
-		if done > 0 && before == nil && after == nil && numbers[0] <= s.read {
-			s.read = max(s.read, numbers[done-1]+1)
+		if err == nil && len(numbers) > 0 && !moved && after == nil && numbers[0] <= s.read {
+			s.read = max(s.read, numbers[len(numbers)-1]+1)
 		}
 	})
 	w.saveMark(w.ctx, w.Store.Base().Volumes)
@@ -125,23 +136,20 @@ func (w *surveyor) setUp() (unsafe, err error) {
 	return nil, err
 }
 
-// checkVolumes notes the flaws of some volumes. It returns how many come before the first for which the archive did not answer.
-func (w *surveyor) checkVolumes(numbers []uint64, seat int) (done int, err error) {
-	checked := make([]bool, len(numbers)+1)
-	var failed atomic.Bool
-	var work errgroup.Group
+// checkVolumes notes the flaws of some volumes. It stops once the archive has failed to answer.
+func (w *surveyor) checkVolumes(numbers []uint64, seat int) error {
+	work, going := errgroup.WithContext(w.ctx)
 	work.SetLimit(surveyAtOnce)
-	for i := 0; i < len(numbers) && !failed.Load(); i++ {
-		work.Go(func() error {
-			err := w.checkVolume(numbers[i], seat)
-			if checked[i] = err == nil; err != nil {
-				failed.Store(true)
+	for i := 0; i < len(numbers) && going.Err() == nil; i++ {
+		work.Go(func() (err error) {
+			if !w.checked[i] {
+				err = w.checkVolume(numbers[i], seat)
 			}
+			w.checked[i] = err == nil
 			return err
 		})
 	}
-	err = work.Wait()
-	return slices.Index(checked, false), err
+	return cmp.Or(work.Wait(), w.ctx.Err())
 }
 
 func (w *surveyor) checkVolume(number uint64, seat int) error {

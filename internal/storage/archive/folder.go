@@ -21,6 +21,8 @@ const (
 	maxBlocked = 128
 	// staleDraft is the age at which a draft counts as left by a crash.
 	staleDraft = 24 * time.Hour
+	// maxSpared is the most that a folder without its label leaves free. On a small disk that is a quarter, or twice a node's reserve.
+	maxSpared = 16 << 30
 	// labelFile tells an archive's folder from a bare mount point. No node makes it, since none can tell them apart.
 	labelFile = "sealed-archive"
 )
@@ -93,6 +95,9 @@ func (f *Folder) Check(ctx context.Context) error {
 // Put implements Archive. The copy is durable when it returns.
 func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int64) (Copy, error) {
 	return await(ctx, f, func() (Copy, error) {
+		if err := f.checkRoom(size); err != nil {
+			return Copy{}, err
+		}
 		dir := f.path(name)
 		if err := disk.MakeDir(f.fs, dir); err != nil {
 			return Copy{}, err
@@ -108,6 +113,17 @@ func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int6
 		}
 		return Copy{name, version, size}, disk.SyncDir(f.fs, dir)
 	})
+}
+
+// checkRoom keeps a folder without its label from filling its disk, which may be the one beneath a mount point, and hold the node's data.
+func (f *Folder) checkRoom(size int64) error {
+	if _, err := f.fs.Stat(f.path(labelFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < uint64(size)+min(usage.TotalBytes/4, maxSpared) {
+		return fmt.Errorf("%s is missing, and its disk is too full to be lent; mount the archive, or create that file", f.path(labelFile))
+	}
+	return nil
 }
 
 // install names a draft for its checksum, and returns that version. A decayed copy

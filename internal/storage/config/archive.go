@@ -66,7 +66,8 @@ func (a *Archive) resolve(base, dir string) error {
 		if *place == "" {
 			return fmt.Errorf("archives: has an empty entry; name a folder or a bucket")
 		}
-		if err := Locate("archives", place, base); err != nil {
+		var err error
+		if _, *place, err = lead("archives", *place, base); err != nil { // Locate would look at the folder
 			return err
 		}
 		if rest, err := filepath.Rel(absolute(dir), absolute(*place)); err == nil && filepath.IsLocal(rest) {

@@ -12,21 +12,9 @@ import (
 // Locate checks a path that was given for a setting, and makes a relative one count from base.
 // It leaves an empty one empty.
 func Locate(setting string, path *string, base string) error {
-	switch {
-	case strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$"):
-		return fmt.Errorf("%s: is %q, but only a shell expands %c; write the path in full, or as %q if that is its true name", setting, *path, (*path)[0], "./"+*path)
-	case *path != strings.TrimSpace(*path):
-		return fmt.Errorf("%s: is %q; remove the white space around the path", setting, *path)
-	case *path == "":
-		return nil
-	}
-	given := *path
-	if !filepath.IsAbs(given) && base != "" {
-		given = base + string(filepath.Separator) + given // Join would cancel a link against a ".." after it
-	}
-	place, err := plain.Abs(given)
-	if err != nil {
-		return fmt.Errorf("%s: %v", setting, err)
+	given, place, err := lead(setting, *path, base)
+	if err != nil || given == "" {
+		return err
 	}
 	asText := absolute(given)
 	switch {
@@ -38,6 +26,25 @@ func Locate(setting string, path *string, base string) error {
 		*path = place
 	}
 	return nil
+}
+
+// lead returns a path as it counts from base, and its full name. It looks at nothing beyond the last "..".
+func lead(setting, path, base string) (given, place string, err error) {
+	switch {
+	case strings.HasPrefix(path, "~") || strings.HasPrefix(path, "$"):
+		return "", "", fmt.Errorf("%s: is %q, but only a shell expands %c; write the path in full, or as %q if that is its true name", setting, path, path[0], "./"+path)
+	case path != strings.TrimSpace(path):
+		return "", "", fmt.Errorf("%s: is %q; remove the white space around the path", setting, path)
+	case path == "":
+		return "", "", nil
+	}
+	if !filepath.IsAbs(path) && base != "" {
+		path = base + string(filepath.Separator) + path // Join would cancel a link against a ".." after it
+	}
+	if place, err = plain.Abs(path); err != nil {
+		return "", "", fmt.Errorf("%s: %v", setting, err)
+	}
+	return path, place, nil
 }
 
 // holdsData reports whether a path names a file or a folder that is not empty.
