@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -16,8 +17,8 @@ import (
 	"tidewater.example/sealed/internal/protocol/ratchet"
 )
 
-// clusters bounds how many run at once, each of up to ten processes.
-var clusters = make(chan struct{}, 10)
+// clusters bounds how many run at once, each of up to ten processes. Under the race detector one needs about three cores.
+var clusters = make(chan struct{}, min(10, max(1, runtime.NumCPU()/3)))
 
 // attack plays ten seconds of trades, reads and settlement against four dealers,
 // with these further fields in the workload. Every trade must be saved, every

@@ -44,7 +44,7 @@ func TestWorkloads(t *testing.T) {
 	running.SetLimit(fit)
 	// The longest come first. Each is scaled to 200 trades a second.
 	for _, w := range []struct{ name, scale string }{
-		{"blackout", "0.04"}, {"siege", "0.01"}, {"handover", "0.01"}, {"complaint_storm", "0.01"}, {"slow_dealer", "0.01"},
+		{"blackout", "0.04"}, {"handover", "0.01"}, {"complaint_storm", "0.01"}, {"slow_dealer", "0.01"},
 	} {
 		running.Go(func() error {
 			t.Run(w.name, func(t *testing.T) { play(t, w.name, w.scale) })
@@ -52,7 +52,12 @@ func TestWorkloads(t *testing.T) {
 		})
 	}
 	running.Wait()
+	// It has the disk to itself. Syncs that queue behind another cluster's are bug 258, which has tests of its own.
+	t.Run("siege", func(t *testing.T) { play(t, "siege", "0.01") })
 }
+
+// verdicts matches the lines of a report and a log that say why a run failed.
+var verdicts = regexp.MustCompile(`(?m)^(VIOLATION|UNMET|sealed-lab:).*\n`)
 
 func play(t *testing.T, name, scale string) {
 	var log bytes.Buffer
@@ -64,7 +69,8 @@ func play(t *testing.T, name, scale string) {
 	run.Stderr = &log
 	report, err := run.Output()
 	if t.Logf("\n%s", report); err != nil {
-		t.Errorf("%v\n%s", err, &log)
+		t.Logf("\n%s", &log)
+		t.Errorf("%v\n%s", err, bytes.Join(verdicts.FindAll(append(report, log.Bytes()...), -1), nil))
 	}
 	if *archives && !regexp.MustCompile(`(?m)^\s*archives\s`).Match(report) {
 		t.Error("no volume reached an archive")
