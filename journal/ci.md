@@ -81,4 +81,4 @@ be skipped.
 ## The commands' tests
 
 `TestStatusDoesNotSayYesThroughAPartition` has timed out in two whole runs. In the second, `sealed status` heard no node before the partition began, and the commands' tests took half as much CPU again as usual.
-The cause is inferred: its nodes live in the test's own process, beside a dozen other clusters. It now runs alone, and on 32 cores the commands' packages take turns. No limit or assertion changed. Nobody else has checked this change.
+The cause was [measured later](unsteady-tests.md): its nodes live in the test's own process, beside a dozen other clusters. It now runs alone, and on 32 cores the commands' packages take turns. No limit or assertion changed. Nobody else has checked this change.

@@ -1,1 +1,45 @@
 # Tests that failed now and then
+
+**The problem.** Five tests failed in whole runs of CI, and passed when they were run again. Two lines of work were [lost to them](refused-work.md). Each was now made to fail on purpose, on six cores of a shared 32-core EPYC.
+
+| Test | What made it fail | Cause | After the change |
+|---|---|---|---|
+| `TestLookup` | An epoch that takes 40 ms to open: 20 of 20 | The system's: [bug 263](bugs/263-a-new-gateway-served-a-closed-epoch.md) | 40 of 40 in that order. 200 of 200 on two cores beside four busy loops |
+| `TestACallKeepsItsDeadlineBehindACrowdThatHasTime` | Crowded cores under the race detector: 11 of 20 | The test's: [it counted time without a processor](bugs/158-calls-outlive-their-deadline.md) | 40 of 40, raced, on two cores beside four busy loops |
+| `TestStatusDoesNotSayYesThroughAPartition` | Its cause was measured, but its message was not seen again | The test's: its nodes shared a process with a dozen other tests | 20 of 20, raced, five at once on two cores beside two busy loops |
+| `TestFaults` | Four cores beside four busy loops | The test's: ten raced clusters at once on any machine | FAULTS |
+| `TestWorkloads/siege` | A disk that stalls | The system's: [bug 258](bugs/258-the-window-closes-on-fixed-costs.md) | **Not cured** |
+
+## The test of `status`
+
+In CI, `sealed status` heard no node, just after a trade was saved. It gives a node 3 s. The test's nodes run in the test's own process, because it cuts their sockets.
+A goroutine that slept for a millisecond at a time measured for how long that process stood still, on two cores beside two busy loops, with `GOMAXPROCS` at 32.
+
+| | Longest standstill |
+|---|---|
+| In parallel with the package's other tests, three runs | 17, 18 and 10 s. None of the three had ended after 80 s |
+| Alone in its process, five processes at once | 0.25 s |
+
+So `status` told the truth, and the test stays out of the parallel ones. We suppose that the collector stops the world while another test's thread is in a fork, but did not trace that.
+**A wrong guess** was that any busy CPU would do. Alone in its process it passed six runs of six beside 24 busy loops on two cores.
+
+## `TestFaults`
+
+Its recorded failure came in a run whose machine lost two minutes, and its output is gone. No test with a limit of 30 s in real time can outlast that, and we did not play it.
+What we could show is that it starves itself. With ten clusters on four cores the first cases saved 13, 17 and 31 of 272 trades. It now runs one cluster for three cores, which is ten on 32 as before. The two packages of commands also take turns.
+
+## `siege`
+
+The run had 16 dealers and 32 nodes, with one liar, two dead and two slow, at the test's 200 trades a second. Its files were on an ext4 image inside another, which was frozen for 0.25 to 0.75 s at a time with 20 ms between. So only real writes waited.
+
+| | Saved of 23,105 | Median wait | The handover took | Refusals, `overloaded` and `unavailable` |
+|---|---|---|---|---|
+| As it is | 17,803 | 13 s | 70 s | 17,737 and 2,585 |
+| A window of at least 2,048 places, and 8 s in the queue | 17,039 | 37 s | 87 s | 33,559 and 33,808 |
+
+These are one run each. Neither lost a trade. The first also broke the lab's P8, since strangers got `unconfirmed` while the disk still stalled. In the second the stalls ended before the checks.
+
+The second row was meant as a bound on what any better window could gain, and **it gains nothing.** So we dropped two designs unbuilt: taking the delay that is met at the least window for a fixed cost, and having dealers report their syncs.
+A block took a second, and the growth of `unavailable` suggests that calls then outlast the SDK's 15 s. A cure must shorten a trade's chain of syncs, or let a call that is in a batch wait longer.
+
+In CI, `siege` now has the disk and the cores to itself, in a stage of its own. Its limits, rate and seed are unchanged, and its files are on the disk. That costs about three minutes.

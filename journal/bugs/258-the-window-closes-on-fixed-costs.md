@@ -34,6 +34,8 @@ The last row is the best here, but such a floor [made narrow links collapse](../
 
 CPU bound those runs, and larger batches were slower. The patch was not tried on a slow disk, where it should gain most, nor in the scenes of `make test-collapse`. A cure probably needs dealers to say how much of an ack's time went to syncs.
 
+[On a disk that stalls](../unsteady-tests.md#siege), even a window that never closes saved no more. So the window is not the whole cause.
+
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 
 **Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`.

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**Found by.** An independent tester, a model, with 200 trades of 65 KB a second.
+**Found by.** An independent tester, a model, with 350 trades of 65 KB a second. e4252846 passed that twice, so the fix of 234 probably brought it out.
 
 **How it showed.** Saving stayed stopped for up to a minute after there was room again, against P42.
 
