@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -30,7 +31,15 @@ type agentVerdict struct {
 
 // runAgent starts a real agent, and returns a function that shows it a disclosure.
 func (g *grid) runAgent(seed byte) func(disclosure []byte) agentVerdict {
-	profile := g.install(seed)
+	call := g.serveAgent(g.install(seed))
+	return func(disclosure []byte) (v agentVerdict) {
+		call("POST /v1/verify", "", disclosure, &v)
+		return v
+	}
+}
+
+// serveAgent starts a real agent. The function that it returns sends it a request, decodes the answer, and gives its status.
+func (g *grid) serveAgent(profile string) func(operation, key string, body []byte, answer any) int {
 	a, err := agent.Open(agent.Options{Profile: profile, Log: slog.New(slog.DiscardHandler)})
 	g.must(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -43,16 +52,22 @@ func (g *grid) runAgent(seed byte) func(disclosure []byte) agentVerdict {
 	g.t.Cleanup(running.Wait)
 	token, err := os.ReadFile(filepath.Join(profile, agent.TokenFile))
 	g.must(err)
-	return func(disclosure []byte) (v agentVerdict) {
-		request, err := http.NewRequest(http.MethodPost, "http://"+listener.Addr().String()+"/v1/verify", bytes.NewReader(disclosure))
+	return func(operation, key string, body []byte, answer any) int {
+		method, path, _ := strings.Cut(operation, " ")
+		request, err := http.NewRequest(method, "http://"+listener.Addr().String()+path, bytes.NewReader(body))
 		g.must(err)
+		if key != "" {
+			request.Header.Set("Idempotency-Key", key)
+		}
 		request.Header.Set("Authorization", "Bearer "+string(token))
 		request.Close = true
 		response, err := http.DefaultClient.Do(request)
 		g.must(err)
 		defer response.Body.Close()
-		g.must(json.NewDecoder(response.Body).Decode(&v))
-		return v
+		if answer != nil {
+			g.must(json.NewDecoder(response.Body).Decode(answer))
+		}
+		return response.StatusCode
 	}
 }
 

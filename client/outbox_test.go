@@ -110,7 +110,7 @@ func TestADamagedDraftIsNeverSent(t *testing.T) {
 		damaged := bytes.Clone(slip)
 		damaged[i] ^= 1
 		os.WriteFile(path, damaged, 0o600)
-		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrMalformed) {
+		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrDamaged) {
 			t.Fatalf("byte %d: %v", i, err)
 		}
 	}
@@ -128,13 +128,13 @@ func TestADamagedSlipIsNamedAndHoldsUpNoOther(t *testing.T) {
 		damaged[i] ^= 1
 		os.WriteFile(path, damaged, 0o600)
 		_, err := o.Submit(ctx, "saved", counterparty, body)
-		if !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), path+" is damaged") {
+		if !errors.Is(err, client.ErrDamaged) || client.IsFinal(err) || !strings.Contains(err.Error(), path+" is damaged") {
 			t.Fatalf("byte %d: %v", i, err)
 		}
 	}
 	os.Rename(path, filepath.Join(dir, "0.slip")) // which Flush meets first
 	id := s.leaveInDoubt(t, dir, refusing(client.ErrUnavailable))
-	if flushed, err := o.Flush(ctx); len(flushed) != 1 || flushed[0].ID != id || !errors.Is(err, client.ErrMalformed) {
+	if flushed, err := o.Flush(ctx); len(flushed) != 1 || flushed[0].ID != id || !errors.Is(err, client.ErrDamaged) {
 		t.Error(flushed, err)
 	}
 }

@@ -37,7 +37,8 @@ type Receipt struct {
 	verified *ledger.Receipt
 	voters   interface{ Voters() *ledger.VotersProof } // shared by the receipts of an epoch
 
-	confirmed bool // a later committee has said that its block is on the ledger
+	confirmed bool           // a later committee has said that its block is on the ledger
+	to        func() Address // gives the counterparty, if Save returned the receipt; a function, so that printing shows no party
 }
 
 // carriedVoters is the proof of a committee that came with a receipt.

@@ -164,7 +164,7 @@ func (o *Outbox) recoverSlip(ctx context.Context, id ID, unmarkedToo bool) error
 // recovered returns the slip that the ledger has given for a reference, or nil. It is never the void one, if that is given.
 func (o *Outbox) recovered(ctx context.Context, reference string, ord *order, void *slip) (*slip, error) {
 	if err := o.catchUp(ctx); err != nil {
-		return nil, err
+		return nil, undecided(err)
 	}
 	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

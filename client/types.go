@@ -73,6 +73,7 @@ const (
 	ErrBadCommittee    = code.BadCommittee    // the proof of a committee is forged, or contradicts the pin
 	ErrStaleCommittee  = code.StaleCommittee  // the gateways know only committees older than the pin
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
+	ErrDamaged         = code.Damaged         // a file of the outbox fails its checksum, so its trade may be saved
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
 	ErrGrantExtended   = code.GrantExtended   // a new grant covers a position that Settle has gone past
 	ErrWrittenOff      = code.WrittenOff      // saved, but it cannot be rebuilt, and the authority has declared it lost

@@ -73,24 +73,27 @@ func (o *Offer) Reference() string {
 }
 
 // CheckAcceptable refuses, as Accept does, an offer that has expired or is not meant for the member
-// whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member.
+// whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member,
+// or the outbox must look for an earlier acceptance.
 func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error {
 	m := outbox.Member()
 	if o.Ledger != m.Ledger().ID() {
 		return ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
 	}
-	name, err := m.Name(ctx)
-	if err != nil {
+	name, refusal := m.Name(ctx)
+	if refusal == nil && name != o.Taker() {
+		return ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
+	} else if refusal == nil {
+		refusal = o.checkOpen()
+	}
+	if !client.IsFinal(refusal) {
+		return refusal
+	}
+	// An earlier acceptance may have been saved in time, or under a former key, and then its outcome is the answer.
+	if fate, err := outbox.LearnFate(ctx, o.Reference()); fate != client.Unsent {
 		return err
 	}
-	if name != o.Taker() {
-		return ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
-	}
-	// A trade that is in doubt may have been saved in time, so its outcome is sought even after the deadline.
-	if drafted, _ := outbox.Has(o.Reference()); drafted {
-		return nil
-	}
-	return o.checkOpen()
+	return refusal
 }
 
 // Accept saves an offer, of either kind, for the member whose outbox this is. With no error, the offer
@@ -106,8 +109,7 @@ func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Recei
 	if err := CheckAcceptable(ctx, outbox, o); err != nil {
 		return nil, err
 	}
-	_, saved := outbox.Has(o.Reference())
-	receipt, err := outbox.SubmitTo(ctx, o.Reference(), o.Maker, func(_, to client.Address) ([]byte, error) {
+	receipt, repeated, err := outbox.SubmitOrRepeat(ctx, o.Reference(), o.Maker, func(_, to client.Address) ([]byte, error) {
 		if to.Sign != o.Key {
 			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
 		}
@@ -118,7 +120,7 @@ func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Recei
 	case !receipt.Time.Before(o.Deadline()):
 		err = ErrExpiredOffer.Errorf("trade %v was saved at %s, after the offer expired, so it counts for nothing; a new offer is needed",
 			receipt.ID, receipt.Time.Format(time.RFC3339))
-	case saved:
+	case repeated:
 		err = client.ErrReplayed.Errorf("the offer was accepted before, by trade %v, and counts once", receipt.ID)
 	}
 	return receipt, err

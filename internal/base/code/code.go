@@ -34,6 +34,7 @@ const (
 	ForeignOffer    Code = "foreign_offer"   // an offer is meant for another member or ledger
 	BadInbox        Code = "bad_inbox"       // the ledger contradicts a page of an office's inbox
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
+	Damaged         Code = "damaged"         // one of a member's own files fails its checksum, so its trade is in doubt
 	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules
 	WrittenOff      Code = "written_off"     // saved, but it cannot be rebuilt, and the authority has declared it lost
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID

@@ -47,6 +47,8 @@ type Agent struct {
 	queue   *queue
 	answers answers
 	unlock  func()
+
+	accepting namedLocks // by an offer's reference
 }
 
 // Open loads a profile, and makes its token if there is none. It needs no network.

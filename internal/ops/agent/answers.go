@@ -49,6 +49,12 @@ func (s answers) once(operation, key string, request any, propose func() (*deal.
 	return first.Offer, plain.SyncDir(s.dir) // its writer may not have got that far
 }
 
+// has reports whether a key is known to have been used for this request.
+func (s answers) has(operation, key string, request any) bool {
+	var first answer
+	return s.read(answerName(operation, key), &first) == nil && first.Request == fingerprint(request)
+}
+
 func errKeyTaken(key string) error {
 	return client.ErrReplayed.Errorf("the Idempotency-Key %q belongs to a different request, which stands; give each its own", key)
 }

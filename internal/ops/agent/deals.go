@@ -94,28 +94,31 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	checking, cancel := context.WithTimeout(ctx, time.Duration(in.Wait)*time.Second)
+	until := in.until()
+	checking, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	if err := deal.CheckAcceptable(checking, a.outbox, offer); isFinal(err) {
+	if err := a.unlessAwaitingDecree(deal.CheckAcceptable(checking, a.outbox, offer)); client.IsFinal(err) {
 		return nil, err
 	}
 	r := &request{OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker}, mustMarshal(offer)}
-	_, err = a.answers.once("accept", in.Key, r.Key, func() (*deal.Offer, error) { return nil, a.checkNotAccepted(ctx, r) })
-	if err != nil {
+	_, _ = a.outbox.LearnFate(checking, r.Key) // out of the ledger's reach, the request is queued all the same
+	e, err := a.enqueueAcceptance(r, in.Key)
+	if fate, _ := a.outbox.Fate(r.Key); err == errAcceptedBefore && fate == client.Saved {
+		return outcomeOf(a.await(ctx, r, nil, until)) // deal.Accept says why this one adds nothing
+	} else if err != nil {
 		return nil, err
 	}
-	receipt, queued, err := a.submit(ctx, r, in.Wait)
+	receipt, queued, err := a.await(ctx, r, e, until)
 	if receipt != nil && errors.Is(err, client.ErrReplayed) {
 		err = nil
 	}
 	return outcomeOf(receipt, queued, err)
 }
 
-// checkNotAccepted returns what deal.Accept says of an offer that is saved already, which is always an error.
-func (a *Agent) checkNotAccepted(ctx context.Context, r *request) error {
-	if _, saved := a.outbox.Has(r.Key); !saved {
-		return nil
+func (a *Agent) enqueueAcceptance(r *request, key string) (*entry, error) {
+	defer a.accepting.lock(r.Key)()
+	if err := a.claim(r.Key, key); err != nil {
+		return nil, err
 	}
-	_, err := outcomeOf(a.submit(ctx, r, 0))
-	return err
+	return a.enqueue(r)
 }

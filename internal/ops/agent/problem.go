@@ -15,11 +15,11 @@ import (
 
 // The codes that the agent adds to the SDK's.
 const (
-	errBadToken  client.Code = "bad_token" // the caller lacks the agent's token
-	errNotFound  client.Code = "not_found" // no such operation, or no such entry in the outbox
-	errInDoubt   client.Code = "in_doubt"  // an entry cannot be withdrawn, since it may have been sent
-	errWithdrawn client.Code = "withdrawn" // an entry was withdrawn while its caller waited
-	errDamaged   client.Code = "damaged"   // one of the agent's files fails its checksum
+	errBadToken  client.Code = "bad_token"  // the caller lacks the agent's token
+	errNotFound  client.Code = "not_found"  // no such operation, or no such entry in the outbox
+	errInDoubt   client.Code = "in_doubt"   // an entry cannot be withdrawn, since it may have been sent
+	errWithdrawn client.Code = "withdrawn"  // an entry was withdrawn while its caller waited
+	errDamaged               = code.Damaged // also for one of the agent's own files
 )
 
 // statuses gives each code's HTTP status. Any other is 503, since its cause lies with the ledger and may pass.

@@ -71,7 +71,7 @@ type queue struct {
 	log    *slog.Logger
 
 	// fileLocks order the changes to each ticket's file, so that different tickets can be synced at once. One is taken before mu.
-	fileLocks [64]sync.Mutex
+	fileLocks namedLocks
 
 	mu      sync.Mutex
 	entries map[string]*entry // by ticket
@@ -122,10 +122,23 @@ func (q *queue) insert(r *request) *entry {
 	return e
 }
 
-func (q *queue) lockFile(ticket string) (unlock func()) {
-	lock := &q.fileLocks[crc32.ChecksumIEEE([]byte(ticket))%uint32(len(q.fileLocks))]
+// namedLocks gives each name a lock, which it shares with few others.
+type namedLocks [64]sync.Mutex
+
+func (l *namedLocks) lock(name string) (unlock func()) {
+	lock := &l[crc32.ChecksumIEEE([]byte(name))%uint32(len(l))]
 	lock.Lock()
 	return lock.Unlock
+}
+
+func (q *queue) lockFile(ticket string) (unlock func()) { return q.fileLocks.lock(ticket) }
+
+// waits reports whether a request is queued under a key.
+func (q *queue) waits(key string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	e := q.entries[fingerprint(key)]
+	return e != nil && e.State == stateQueued
 }
 
 // add makes a request durable and schedules it. A repeat of one that is queued

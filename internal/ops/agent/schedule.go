@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/random"
 )
 
@@ -183,21 +182,10 @@ func (q *queue) attempt(ctx context.Context, e *entry) (setback error) {
 	case err == nil, receipt != nil && errors.Is(err, client.ErrReplayed): // an offer that was accepted before
 		q.finish(e, receipt, err)
 		return nil
-	case isFinal(err):
+	case client.IsFinal(err):
 		return q.fail(e, r.Body, receipt, err)
 	}
 	return err
-}
-
-// isFinal reports whether an error is the request's own fault. One that leaves a trade in doubt never is.
-func isFinal(err error) bool {
-	if _, pending := errors.AsType[*client.PendingError](err); pending {
-		return false
-	}
-	return slices.Contains([]client.Code{
-		client.ErrMalformed, client.ErrTooLarge, client.ErrReplayed, client.ErrUnknownMember,
-		deal.ErrBadOffer, deal.ErrExpiredOffer, deal.ErrForeignOffer,
-	}, client.CodeOf(err))
 }
 
 // finish removes a saved entry. That need not be durable, since another attempt would get the same receipt.

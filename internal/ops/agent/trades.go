@@ -39,6 +39,9 @@ type Saving struct {
 	Wait int    `query:"wait" default:"15" minimum:"0" maximum:"300" doc:"Seconds to wait for the receipt, before answering 202."`
 }
 
+// until returns the end of a wait that begins now.
+func (s Saving) until() time.Time { return time.Now().Add(time.Duration(s.Wait) * time.Second) }
+
 // An outcome is a receipt, or the entry of a request that is still queued.
 type outcome struct {
 	Status int
@@ -73,24 +76,46 @@ type saveInput struct {
 
 func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
 	r := &request{OutboxEntry{Key: cmp.Or(in.Key, rand.Text()), Kind: kindTrade, To: in.To}, in.RawBody}
-	return outcomeOf(a.submit(ctx, r, in.Wait))
+	e, err := a.enqueue(r)
+	if err != nil {
+		return nil, err
+	}
+	return outcomeOf(a.await(ctx, r, e, in.until()))
 }
 
-// submit returns a request's receipt, or its entry if it is still queued after the wait. One that is saved already is not queued again.
-func (a *Agent) submit(ctx context.Context, r *request, waitSeconds int) (*client.Receipt, *OutboxEntry, error) {
-	if _, saved := a.outbox.Has(r.Key); saved {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		receipt, err := a.send(ctx, r)
+// enqueue returns a request's entry, or nil if its key's trade is saved already.
+func (a *Agent) enqueue(r *request) (*entry, error) {
+	if fate, _ := a.outbox.Fate(r.Key); fate == client.Saved {
+		return nil, nil
+	}
+	return a.queue.add(r)
+}
+
+// leastLookup is the time that fetching a saved trade's receipt gets, however short the caller's wait.
+const leastLookup = 3 * time.Second
+
+// await returns the receipt of a request that enqueue took, or its entry if it is still queued after the wait.
+func (a *Agent) await(ctx context.Context, r *request, e *entry, until time.Time) (*client.Receipt, *OutboxEntry, error) {
+	if e == nil {
+		receipt, err := a.repeat(ctx, r, min(max(time.Until(until), leastLookup), callTimeout))
 		return receipt, nil, err
 	}
-	e, err := a.queue.add(r)
-	if err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(waitSeconds)*time.Second)
+	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	return a.queue.await(ctx, e)
+}
+
+// repeat answers a request whose key's trade is saved. If the receipt is out of reach, the error still names the trade.
+func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (*client.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	receipt, err := a.send(ctx, r)
+	if fate, id := a.outbox.Fate(r.Key); receipt == nil && fate == client.Saved && !client.IsFinal(err) {
+		p := *problemOf(err)
+		p.SavedAs = &id
+		return nil, &p
+	}
+	return receipt, err
 }
 
 func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcome, error) {
@@ -105,14 +130,21 @@ func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcom
 
 func (a *Agent) send(ctx context.Context, r *request) (*client.Receipt, error) {
 	receipt, err := a.sendByOutbox(ctx, r)
-	if receipt != nil || !errors.Is(err, client.ErrUnknownMember) {
-		return receipt, err
+	if receipt == nil {
+		err = a.unlessAwaitingDecree(err)
 	}
-	// Gateways that refuse the member must not make a saved trade pass for a refused one.
-	if _, saved := a.outbox.Has(r.Key); saved {
-		err = client.ErrUnavailable.Errorf("the trade is saved, but the gateways withhold its receipt (%v)", err)
+	return receipt, err
+}
+
+// unlessAwaitingDecree has a request wait while the member's new key is not admitted yet, which is no fault of the request.
+func (a *Agent) unlessAwaitingDecree(err error) error {
+	if !errors.Is(err, client.ErrUnknownMember) || len(a.member.Addresses()) == 1 {
+		return err
 	}
-	return nil, err
+	if _, admitted := a.Roster().ByKey(a.member.Address().Sign); admitted {
+		return err
+	}
+	return client.ErrUnavailable.Errorf("the member's new key is not admitted yet (%v)", err)
 }
 
 func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, error) {
@@ -127,8 +159,8 @@ func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, 
 }
 
 func (a *Agent) mayBeSaved(key string) bool {
-	drafted, _ := a.outbox.Has(key)
-	return drafted
+	fate, _ := a.outbox.Fate(key)
+	return fate != client.Unsent
 }
 
 // An Outbox lists entries, the oldest first.

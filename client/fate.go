@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/member"
+)
+
+// A Fate is what has become of a reference. The outbox is its only judge. See journal/fate-of-a-reference.md.
+type Fate uint8
+
+const (
+	// InDoubt means that a trade may be saved, or may yet be. A damaged slip says no more, nor does an outbox that may lack some.
+	InDoubt Fate = iota
+	// Unsent means that nothing has left the machine under the reference.
+	Unsent
+	// Saved means that a trade is on the ledger. Submitting it again gives its receipt, with an error if it binds nobody.
+	Saved
+)
+
+// Fate returns what the outbox knows of a reference, and the ID of its trade if that is known. It needs no network.
+func (o *Outbox) Fate(reference string) (Fate, ID) {
+	// The stamp comes first, since a search that ends meanwhile writes its slips before its stamp.
+	stamp, _, unread := o.stamp()
+	s, err := o.load(o.path(reference))
+	if errors.Is(err, fs.ErrNotExist) {
+		s, err = o.load(o.markedPath(markOf(reference)))
+	}
+	switch {
+	case err == nil && s.Draft == nil:
+		return Saved, s.ID
+	case err == nil:
+		return InDoubt, s.ID
+	case errors.Is(err, fs.ErrNotExist) && unread == nil && stamp.State == member.Complete:
+		return Unsent, ID{}
+	}
+	return InDoubt, ID{}
+}
+
+// LearnFate is Fate, but an outbox that may lack the reference first looks for it on the ledger, as Submit would.
+func (o *Outbox) LearnFate(ctx context.Context, reference string) (Fate, error) {
+	if fate, id := o.Fate(reference); id != (ID{}) {
+		return fate, nil
+	}
+	if err := o.catchUp(ctx); err != nil {
+		return InDoubt, undecided(err)
+	}
+	fate, _ := o.Fate(reference)
+	return fate, nil
+}
+
+// refusals are the codes that blame the request, so that a caller gives it up or makes another.
+var refusals = []Code{code.Malformed, code.TooLarge, code.Replayed, code.UnknownMember, code.BadOffer, code.ExpiredOffer, code.ForeignOffer}
+
+// IsFinal reports whether an error of an Outbox, or of package deal, ends its request: it is proven that the
+// request adds no trade that binds. After any other error, repeat the request under the same reference.
+func IsFinal(err error) bool {
+	_, pending := errors.AsType[*PendingError](err)
+	return !pending && slices.Contains(refusals, code.Of(err))
+}
+
+// undecided keeps an error from passing for final.
+func undecided(err error) error {
+	if !IsFinal(err) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", code.Unavailable.Errorf("the trade may be saved, so keep to its reference"), err)
+}

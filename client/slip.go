@@ -1,0 +1,83 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+)
+
+const slipSuffix = ".slip"
+
+func (o *Outbox) path(reference string) string {
+	return filepath.Join(o.dir, digest.Sum(digest.OutboxName, []byte(reference)).String()+slipSuffix)
+}
+
+// summary tells trades apart. The member's key is in it, since a short body
+// could otherwise be found by guessing.
+func (o *Outbox) summary(keys *Keys, id ID, to Address, body []byte) digest.Hash {
+	secret, ledger := keys.Signer().Seed(), o.member.ledger.verifier.Ledger()
+	return digest.Sum(digest.OutboxTrade, secret[:], ledger[:], id[:], to.Sign[:], to.Read[:], body)
+}
+
+// authorOf returns those of the member's keys that made a slip's draft, or nil.
+func (o *Outbox) authorOf(s *slip) *Keys {
+	for _, keys := range o.member.allKeys() {
+		if s.Trade == o.summary(keys, s.ID, s.Draft.To, s.Draft.Body) {
+			return keys
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) load(path string) (*slip, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the outbox: %w", err)
+	}
+	s := new(slip)
+	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
+		return nil, code.Damaged.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
+			"Do not submit it under a new reference. After the next handover, look for it with `sealed find` and `sealed read`. "+
+			"Move the file out of the outbox then, and submit the trade again only if it is not on the ledger", path)
+	}
+	return s, nil
+}
+
+// A slip is what the outbox keeps of one trade.
+type slip struct {
+	ID    ID
+	Trade digest.Hash
+	Draft *share.Draft // nil once saved
+
+	earliest uint64 // as in a client's Draft; it is not written to the file
+	fresh    bool   // this call made the draft; likewise
+	repeated bool   // another call had the receipt first; likewise
+	body     []byte // of a trade that an earlier call drafted, once it is known; likewise
+}
+
+// Code ends in a checksum of the rest. Without it a damaged draft would be saved as
+// junk, and a damaged ID would pass for that of another trade.
+func (s *slip) Code(c *wire.Codec) {
+	c.Version(2)
+	c.Fixed(s.ID[:])
+	s.Trade.Code(c)
+	wire.Optional(c, &s.Draft)
+	if c.Failed() {
+		return
+	}
+	var draft []byte
+	if s.Draft != nil {
+		draft = wire.Marshal(s.Draft)
+	}
+	want := digest.Sum(digest.OutboxSlip, s.ID[:], s.Trade[:], draft)
+	got := want
+	got.Code(c)
+	if got != want {
+		c.Fail("the slip fails its checksum")
+	}
+}
