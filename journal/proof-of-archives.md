@@ -57,12 +57,12 @@ A tester, a model, then attacked the design on real processes, and found six fau
 | Bug 386 returned within the hour, since another fix had `Locate` look at its path | Archives have a form that does not | `TestLoadingAConfigDoesNotLookAtAnArchive` |
 | An old data folder voided the mark, so an archive that was down stopped saving | A mark that is ahead covers the whole catalogue | `TestAnOldDataFolderKeepsItsMark` |
 | A refill of a bare mount point filled the data's disk, which is what bug 225 had left | A folder without its label leaves a quarter of its disk free, or 16 GiB | `TestABareMountPointDoesNotFillTheDiskBeneath` |
-| A restart cut a move's wait short | A file that the mark doubts waits again | `TestARestartDoesNotCutAMovesWaitShort` |
+| A restart cut a move's wait short | A file that the mark doubts waits again, and so does any that is new to the node during a move. The first alone passed its test, and not the tester's script, since the mark can lag | `TestARestartDoesNotCutAMovesWaitShort` |
 
 ## What is left
 
 - e4252846 cannot read the new mark. After going back to it a node offers no keys until it has read its archive, so go back only while that is up.
 - An archive that has lost columns and refuses them keeps its nodes from offering keys. That is meant.
 - Evidence is up to 20 s old, and a loss of a few files under a running node waits for a probe, a read or the scrub.
-- A sibling that surveys just after another has put a file counts it at once. The one that put it still waits, and the guide asks for all nodes.
+- A sibling that surveys just after another has put a file counts it at once, except in a move.
 - No survey was timed on more than a few hundred volumes.

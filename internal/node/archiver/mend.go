@@ -63,6 +63,9 @@ func (m *mender) gather() {
 	defer m.mu.Unlock()
 	for _, s := range m.stocks {
 		for f, found := range s.flaws {
+			if found == fresh && m.doubts[f] == nil {
+				m.doubts[f] = &fileState{File: f, mended: true, nextLook: time.Now().Add(m.Wait)}
+			}
 			state := m.doubt(f)
 			if found > fresh && state.mended {
 				state.mended, state.nextLook = false, time.Time{}

@@ -417,13 +417,21 @@ func TestNothingIsDroppedIntoABucketThatABadNodeCouldEmpty(t *testing.T) {
 func TestARestartDoesNotCutAMovesWaitShort(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		old, next := newBucket(), elsewhere{newBucket()}
-		m := r.settled(old).restart(old, next)
+		m := r.settled(old)
+		before := m.Verified()
+		m = m.restart(old, next)
 		for time.Sleep(time.Second); m.count().lost > 0; {
 			time.Sleep(time.Second)
 		}
-		filled := time.Now()
-		if m.restart(old, next).untilMoved(); time.Since(filled) < DefaultWait-time.Second {
-			t.Errorf("it ended %v after the last put", time.Since(filled))
+		time.Sleep(maxProbePause)
+		m.stop()
+		for _, mark := range []watermark.Verified{m.Verified(), before} { // a crash may come before the mark has the news
+			m.stop()
+			m.SetVerified(mark)
+			m = m.restart(old, next)
+			if m.untilMoved(); time.Since(m.began) < DefaultWait {
+				t.Errorf("it ended %v after the restart", time.Since(m.began))
+			}
 		}
 	})
 }

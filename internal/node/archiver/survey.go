@@ -155,12 +155,13 @@ func (w *surveyor) checkVolumes(numbers []uint64, seat int) error {
 func (w *surveyor) checkVolume(number uint64, seat int) error {
 	l := w.newLoop(w.ctx)
 	l.hurried = w.Store.OwesVolumes() // the node's vote waits
+	unread := w.unread <= number && number < w.droppedBefore
 	for _, f := range filesAt(w.site, number, seat) {
 		if w.flawOf(f) == lost {
 			continue
 		}
 		_, damage, err := w.check(l, f, func(c archive.Copy) depth {
-			switch unread := w.unread <= number && number < w.droppedBefore; {
+			switch {
 			case !unread && w.spare.Add(-c.Size) <= -c.Size:
 				return table
 			case f.Kind == volume.Seals: // a trade is rebuilt without its seal
@@ -175,6 +176,8 @@ func (w *surveyor) checkVolume(number uint64, seat int) error {
 			w.noteFlaw(f, lost)
 		case damage != nil:
 			w.suspect(f)
+		case unread && len(w.stocks) > 1: // it may have been put just now, and the other archive is to go on this one's word
+			w.noteFlaw(f, fresh)
 		}
 	}
 	return nil
