@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 
-	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/ops/settle"
 )
 
@@ -18,11 +17,11 @@ type mergeCommand struct {
 }
 
 func (c *mergeCommand) Run(ctx context.Context) error {
-	f, err := settle.Open(c.Out, c.Format, client.Shard{}, resumeCheckBytes)
+	f, err := settle.Open(c.Out, c.Format, settle.Origin{}, c.From)
 	if err != nil {
 		return err
 	}
-	next, err := f.Merge(ctx, c.From, c.Files)
+	next, err := f.Merge(ctx, c.Files)
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}

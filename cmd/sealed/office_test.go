@@ -149,16 +149,3 @@ func dealAtRandom(ctx context.Context, seller, buyer *client.Member) (int64, err
 	}
 	return int64(terms.AmountWh), err
 }
-
-func TestNamesStayTextInASpreadsheet(t *testing.T) {
-	for _, name := range []string{"007", "1e5", "1-2", "12.5", "true", "mar-1", "sept2", "okt.2027"} {
-		if got := asText(name); got != `="`+name+`"` {
-			t.Errorf("%s is written as %s", name, got)
-		}
-	}
-	for _, name := range []string{"m0", "bakery", "market", "house-12"} {
-		if got := asText(name); got != name {
-			t.Errorf("%s is written as %s", name, got)
-		}
-	}
-}

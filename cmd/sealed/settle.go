@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync"
 	"time"
@@ -97,22 +96,7 @@ type settleCommand struct {
 	// when settlement falls behind. See journal/shards.md.
 	Shard client.Shard `placeholder:"K/N" help:"Print only the Kth of N shards of the ledger, which take 16,384 positions in turn. K/N:SIZE sets that number."`
 
-	// CheckAll finds a damaged, doubled or missing line anywhere in the file in one run, where a plain run reads
-	// the last 64 MiB and the next 256 MiB of the rest. The gain was not measured. It is off because its cost grows
-	// with the file. Turn it on before billing from a larger file, and for one that grows by over 256 MiB between
-	// runs. See journal/rosters.md, "Checking settlement's file".
-	CheckAll bool `help:"Check every line of the --out file first. Otherwise each run checks the file's end and the next 256 MiB of the rest."`
-}
-
-// resumeCheckBytes bounds what a run reads of its file before it resumes, so that the
-// cost does not grow with the file's age.
-const resumeCheckBytes = 256 << 20
-
-func (c *settleCommand) checkBytes() int64 {
-	if c.CheckAll {
-		return math.MaxInt64
-	}
-	return resumeCheckBytes
+	CheckAll bool `hidden:"" help:"Check every line of the --out file first, as every run does."`
 }
 
 func (c *settleCommand) Validate() error {
@@ -130,14 +114,22 @@ func (c *settleCommand) Validate() error {
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
 		member = member.WithShard(c.Shard)
+		if !c.Since.IsZero() { // the file must know the first position before it is touched
+			first, err := member.PositionAt(ctx, c.Since)
+			if err != nil {
+				return err
+			}
+			c.From = max(c.From, first)
+		}
+		origin := settle.Origin{Shard: c.Shard, Ledger: member.Ledger().ID()}
 		if c.Out == "" {
-			w, err := settle.NewWriter(os.Stdout, c.Format)
+			w, err := settle.NewWriter(os.Stdout, c.Format, origin)
 			if err != nil {
 				return err
 			}
 			return c.write(ctx, member, w, c.selection())
 		}
-		f, err := settle.Open(c.Out, c.Format, c.Shard, c.checkBytes())
+		f, err := settle.Open(c.Out, c.Format, origin, c.From)
 		if err != nil {
 			return err
 		}
@@ -151,7 +143,7 @@ func (c *settleCommand) Run(ctx context.Context) error {
 }
 
 func (c *settleCommand) selection() client.Range {
-	return client.Range{From: c.From, To: *cmp.Or(c.To, new(uint64)), Since: c.Since, Until: c.Until, Follow: c.Follow}
+	return client.Range{From: c.From, To: *cmp.Or(c.To, new(uint64)), Until: c.Until, Follow: c.Follow}
 }
 
 // stopped returns the error of a run that did not reach an end. uncovered is the position from which it has left out every trade, or zero.

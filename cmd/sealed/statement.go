@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"time"
 	_ "time/tzdata" // for machines that have no zone files
 
+	"tidewater.example/sealed/internal/ops/settle"
 	"tidewater.example/sealed/office"
 )
 
@@ -85,7 +85,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 func (c *statementCommand) printTotals(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "member", "start", "bought_wh", "sold_wh", "due", "one_sided_bought_wh", "one_sided_sold_wh", "one_sided_due")
 	summary, err := o.Statement(ctx, p, func(l *office.Line) error {
-		return out.print(l, asText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
+		return out.print(l, settle.AsText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
 			l.OneSided.BoughtWh.String(), l.OneSided.SoldWh.String(), l.OneSided.Due.String())
 	})
 	return summary, out.close(err)
@@ -94,7 +94,7 @@ func (c *statementCommand) printTotals(ctx context.Context, o *office.Client, p 
 func (c *statementCommand) printCorrections(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due")
 	summary, err := o.Review(ctx, p, func(k *office.Correction) error {
-		return out.print(k, fmt.Sprint(k.Position), string(k.Kind), k.Deal.String(), asText(k.Seller), asText(k.Buyer), fmt.Sprint(k.Wh), k.Due.String())
+		return out.print(k, fmt.Sprint(k.Position), string(k.Kind), k.Deal.String(), settle.AsText(k.Seller), settle.AsText(k.Buyer), fmt.Sprint(k.Wh), k.Due.String())
 	})
 	return summary, out.close(err)
 }
@@ -149,17 +149,4 @@ func (t *table) close(err error) error {
 		t.printHeader()
 	}
 	return errors.Join(err, t.out.Flush())
-}
-
-// convertible matches the names that a spreadsheet may take for a number, a truth value or a date,
-// such as 007, 1e5 and mar-1. It knows the words of the larger languages of western Europe.
-var convertible = regexp.MustCompile(`^(\d|(true|false|wahr|falsch|vrai|faux|waar|onwaar|vero|verdadero|falso)$|` +
-	`(jan|gen|ene|feb|fev|mar|mrz|mrt|maa|apr|avr|abr|ma[gijy]|mei|ju[iln]|giu|lug|aug|ago|sep|set|o[ckt]t|nov|de[cz]|dic)[a-z]*[-.]*\d)`)
-
-// asText returns a name as a cell that a spreadsheet shows unchanged. No name has a quote or begins a formula.
-func asText(name string) string {
-	if convertible.MatchString(name) {
-		return `="` + name + `"`
-	}
-	return name
 }

@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"strconv"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/plain"
 )
-
-// maxLine is well over the line of the largest trade.
-const maxLine = 2 * client.MaxBody
 
 // A File is an output that a later run can go on with.
 type File struct {
@@ -23,29 +22,33 @@ type File struct {
 	// Skipped is the positions before Last that it lacks, in order. Those of other shards may be among them.
 	Skipped []client.Span
 
-	text
-	size int64 // what the file's length should be
-	err  error // why nothing more may be added
+	file   *os.File
+	stored *text  // what it held when opened
+	from   uint64 // the first position that this run answers for
+	size   int64  // what the file's length should be
+	err    error  // why nothing more may be added
 }
 
-// Open makes a file, or readies one that an earlier run left, by cutting off a
-// last line that is not whole. It leaves a damaged file, or any other kind, as it is.
-// It checks the lines' checksums and their order first, and reads about checkBytes at most to do so.
-func Open(path string, format Format, shard client.Shard, checkBytes int64) (*File, error) {
+// Open makes a file for the trades from a position on, or readies one that an earlier run left, by cutting off a last line
+// that is not whole. It checks every line first, and leaves a damaged file, or any other kind, as it is.
+func Open(path string, format Format, origin Origin, from uint64) (*File, error) {
+	if path == "-" {
+		return nil, code.BadConfig.Errorf(`out: must be a file, and not standard output; write "./-" if that is its name`)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("out: %v; choose a file that you may write to", err)
 	}
-	f := &File{text: text{file, format, shard}}
-	f.Writer = &Writer{out: (*appender)(f), layout: format}
-	if err := f.resume(checkBytes); err != nil {
+	f := &File{file: file, from: max(from, 1)}
+	f.Writer = &Writer{out: (*appender)(f), format: format, origin: origin}
+	if err := f.resume(); err != nil {
 		file.Close()
 		return nil, code.BadConfig.Errorf("out: %s: %v", path, err)
 	}
 	return f, nil
 }
 
-func (f *File) resume(checkBytes int64) error {
+func (f *File) resume() error {
 	err := plain.TryLock(f.file)
 	if errors.Is(err, plain.ErrLocked) {
 		return errors.New("another run is writing to it; wait for that one, or stop it")
@@ -53,55 +56,53 @@ func (f *File) resume(checkBytes int64) error {
 	if err == nil {
 		err = plain.SyncName(f.file.Name())
 	}
+	if err == nil {
+		err = f.check()
+	}
 	if err != nil {
 		return err
 	}
-	info, err := f.file.Stat()
-	if err != nil {
-		return err
+	t := f.stored
+	f.Last, f.count = client.Entry{Position: t.head.Position, ID: t.head.ID, Time: t.head.Time}, t.head.Count
+	if t.header == csvHeader {
+		f.origin = Origin{} // it has no columns for that
 	}
-	tail := make([]byte, min(info.Size(), 2*maxLine))
-	offset := info.Size() - int64(len(tail))
-	if _, err := f.file.ReadAt(tail, offset); err != nil {
-		return err
+	f.size = min(t.head.end, t.size)
+	err = f.file.Truncate(f.size)
+	switch {
+	case err == nil && f.size == 0:
+		f.Writer, err = NewWriter(f.out, f.format, f.origin)
+	case err == nil && f.size < t.head.end:
+		_, err = io.WriteString(f.out, "\n")
 	}
-	whole := bytes.LastIndexByte(tail, '\n') + 1
-	if whole == 0 && offset == 0 && f.format.begins(tail) {
-		err = f.file.Truncate(0)
-		if err == nil {
-			f.Writer, err = NewWriter(f.out, f.format)
-		}
-		return err
-	}
-	end := offset + int64(whole)
-	if err := f.check(end, checkBytes); err != nil {
-		return err
-	}
-	line := tail[bytes.LastIndexByte(tail[:max(whole-1, 0)], '\n')+1 : whole]
-	if f.format != CSV || string(line) != csvHeader {
-		last, ok := f.format.parse(line, end-int64(len(line)))
-		if !ok {
-			return fmt.Errorf("it does not end in a settled trade as %s; check --format, or keep it and choose a new file", f.format)
-		}
-		if err := f.checkShard(last); err != nil {
-			return err
-		}
-		if err := f.findSkipped(f.format.origin(), last); err != nil {
-			return err
-		}
-		f.Last, f.count = client.Entry{Position: last.Position, ID: last.ID}, last.Count
-	}
-	f.size = end
-	return f.file.Truncate(end)
+	return err
 }
 
-// begins reports whether text could be a first line that was cut short.
-func (f Format) begins(text []byte) bool {
-	start := []byte(csvHeader)
-	if f == JSON {
-		start = []byte(`{"position":`)
+// check reads the whole file, and notes the positions that it lacks.
+func (f *File) check() error {
+	t, err := newText(f.file, f.format)
+	if err != nil {
+		return err
 	}
-	return bytes.HasPrefix(start, text) || bytes.HasPrefix(text, start)
+	f.stored = t
+	shard, before := f.origin.Shard, uint64(0)
+	for err = t.seek(1); err == nil && t.line != nil; err = t.advance() {
+		switch m := &t.head; {
+		case !shard.Has(m.Position):
+			return fmt.Errorf("it holds position %d, which is not of shard %v; give the --shard that it was begun with, or choose a new file", m.Position, shard)
+		case shard.Rank(m.Position) > shard.Rank(before)+1:
+			f.Skipped = append(f.Skipped, client.Span{First: before + 1, Last: m.Position - 1})
+		}
+		before = t.head.Position
+	}
+	if err != nil {
+		return err
+	}
+	field, _, whole := bytes.Cut(t.tail, []byte(","))
+	if position, err := strconv.ParseUint(string(f.format.valueOf(field)), 10, 64); whole && err == nil && position < f.from {
+		return fmt.Errorf("its line for position %d is not whole, and a run from %d would not write it again; repeat the run that was cut short first", position, f.from)
+	}
+	return nil
 }
 
 // An appender is a File as its Writer's output.
@@ -142,27 +143,4 @@ func (f *File) Close() error {
 		err = f.checkUntouched()
 	}
 	return errors.Join(err, f.file.Close())
-}
-
-// A text is a file of settled trades.
-type text struct {
-	file   *os.File
-	format Format
-	shard  client.Shard // that all its trades should be of
-}
-
-// parse returns the mark of a whole line that starts at an offset.
-func (t *text) parse(line []byte, start int64) (mark, error) {
-	m, ok := t.format.parse(line, start)
-	if !ok {
-		return m, t.damaged(start)
-	}
-	return m, t.checkShard(m)
-}
-
-func (t *text) checkShard(m mark) error {
-	if !t.shard.Has(m.Position) {
-		return fmt.Errorf("it holds position %d, which is not of shard %v; give the --shard that it was begun with, or choose a new file", m.Position, t.shard)
-	}
-	return nil
 }

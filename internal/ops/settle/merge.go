@@ -2,56 +2,66 @@ package settle
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"io"
+	"fmt"
+	"math"
 	"os"
 	"slices"
-	"strconv"
 
 	"tidewater.example/sealed/internal/base/code"
 )
 
-// mergeBuffer is what Merge reads and writes at a time.
-const mergeBuffer = 1 << 20
-
-// Merge adds the lines of several files to f in the order of their positions, from the given one on, and stops
+// Merge adds the lines of several files to f in the order of their positions, from the one that f was opened for, and stops
 // before the first position that none of them holds. It returns that position. The files may still be growing.
 //
 // It never leaves a position out, since it cannot tell one that no grant covers from one whose file it was not given.
-// So it fails if every file has gone past the position at which it stops.
-func (f *File) Merge(ctx context.Context, from uint64, paths []string) (next uint64, err error) {
-	next = max(from, f.Last.Position+1)
+// So it fails if no file can get the position at which it stops. It also fails unless f and the files are of one ledger.
+func (f *File) Merge(ctx context.Context, paths []string) (next uint64, _ error) {
+	next = max(f.from, f.Last.Position+1)
 	var inputs []*input
 	for _, path := range paths {
-		in, err := f.openInput(path, next)
+		file, err := os.Open(path)
+		if err != nil {
+			return next, code.BadConfig.Errorf("%s: %v", path, errors.Unwrap(err))
+		}
+		defer file.Close()
+		in, err := f.newInput(file, next)
 		if err != nil {
 			return next, code.BadConfig.Errorf("%s: %v", path, err)
 		}
-		defer in.file.Close()
 		inputs = append(inputs, in)
 	}
-	out := bufio.NewWriterSize(f.out, mergeBuffer)
-	defer func() { err = errors.Join(err, out.Flush()) }()
+	if err := f.checkLedgers(inputs); err != nil {
+		return next, err
+	}
+	out := bufio.NewWriterSize(f.out, bufferBytes)
+	next, err := f.interleave(ctx, out, inputs, next)
+	return next, errors.Join(err, out.Flush())
+}
+
+func (f *File) interleave(ctx context.Context, out *bufio.Writer, inputs []*input, next uint64) (uint64, error) {
 	var line []byte
-	for ; ctx.Err() == nil; next++ {
+	for taken := (mark{Time: f.Last.Time}); ctx.Err() == nil; next++ {
 		var first *input
 		for _, in := range inputs {
-			if in.line == nil || in.head.Position != next {
+			switch {
+			case in.line == nil || in.head.Position != next:
 				continue
-			}
-			if first == nil {
-				first, line = in, f.format.recount(line[:0], in.line, f.count+1)
-			} else if in.head.ID != first.before.ID {
+			case first != nil && in.head.ID != taken.ID:
 				return next, code.BadConfig.Errorf("%s and %s have different trades at position %d, so they are not of one ledger", first.file.Name(), in.file.Name(), next)
+			case in.head.Time.Before(taken.Time):
+				return next, code.BadConfig.Errorf("%s: its trade %d is older than the one before, so the files are not of one ledger", in.file.Name(), next)
+			case first == nil:
+				first, taken = in, in.head
+				line = f.format.finish(append(line[:0], in.line[:taken.trade]...), Origin{}, f.count+1)
 			}
 			if err := in.advance(); err != nil {
 				return next, code.BadConfig.Errorf("%s: %v", in.file.Name(), err)
 			}
 		}
 		if first == nil {
-			return next, gapError(inputs, next)
+			return next, f.gapError(inputs, next)
 		}
 		if _, err := out.Write(line); err != nil {
 			return next, err
@@ -61,45 +71,38 @@ func (f *File) Merge(ctx context.Context, from uint64, paths []string) (next uin
 	return next, ctx.Err()
 }
 
-// gapError returns nil if some file has ended, since that one may yet get the position.
-func gapError(inputs []*input, position uint64) error {
-	if slices.ContainsFunc(inputs, func(in *input) bool { return in.line == nil }) {
-		return nil
-	}
-	resume := inputs[0].head.Position
+// gapError returns nil if some file may yet get a position that none holds.
+func (f *File) gapError(inputs []*input, position uint64) error {
+	resume, awaited, skips := uint64(math.MaxUint64), false, false
 	for _, in := range inputs {
-		resume = min(resume, in.head.Position)
-	}
-	return code.BadConfig.Errorf("no file holds positions %d to %d; name the file of every shard, or if no grant covers them, go on with --from %d", position, resume-1, resume)
-}
-
-// recount appends a line with another count.
-func (f Format) recount(out, line []byte, count uint64) []byte {
-	fields := line[:len(line)-len(f.ending(nil))]
-	out = append(out, bytes.TrimRight(fields, "0123456789")...)
-	out = strconv.AppendUint(out, count, 10)
-	return append(out, f.ending(out)...)
-}
-
-// An input is a file that is being merged, as it was when it was opened.
-type input struct {
-	text
-	lines        *bufio.Reader
-	line         []byte // nil once there is no whole line left
-	head, before mark
-}
-
-// openInput finds a file's first line from a position on.
-func (f *File) openInput(path string, from uint64) (_ *input, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, errors.Unwrap(err)
-	}
-	defer func() {
-		if err != nil {
-			file.Close()
+		if in.line == nil {
+			awaited = awaited || in.Shard.Has(position)
+			continue
 		}
-	}()
+		resume = min(resume, in.head.Position)
+		// Its shard has passed over that position, or before anything is merged, over any: it was begun later.
+		passed := in.Shard.Rank(in.head.Position-1) > in.Shard.Rank(position-1)
+		skips = skips || in.known() && passed && (f.count == 0 || in.Shard.Has(position))
+	}
+	expects := func(in *input) bool { return in.line == nil && in.known() && in.Shard.Has(position) }
+	switch {
+	case awaited && !skips, slices.ContainsFunc(inputs, expects):
+		return nil
+	case resume == math.MaxUint64:
+		return code.BadConfig.Errorf("no file is of the shard that takes position %d; name the file of every shard", position)
+	}
+	return code.BadConfig.Errorf("no file holds positions %d to %d; name the file of every shard, or if they lie before the period or no grant covers them, go on with --from %d", position, resume-1, resume)
+}
+
+// An input is a file that is being merged.
+type input struct {
+	*text
+	Origin         // of its last line
+	continues bool // it shares a trade with the file that is written
+}
+
+// newInput holds a file against f, and finds its first line from a position on.
+func (f *File) newInput(file *os.File, from uint64) (*input, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -107,58 +110,59 @@ func (f *File) openInput(path string, from uint64) (_ *input, err error) {
 	if own, err := f.file.Stat(); err != nil || os.SameFile(info, own) || !info.Mode().IsRegular() {
 		return nil, errors.Join(err, errors.New("it is the file to be written, or no plain file"))
 	}
-	in := &input{text: text{file: file, format: f.format}, head: f.format.origin()}
-	// Lines are in order, so bisection passes over nearly all that an earlier run has merged.
-	for end := info.Size() - maxLine; end-in.head.end > 2*maxLine; {
-		middle, err := in.lineMidway(in.head.end, end)
-		if err != nil {
-			return nil, err
-		}
-		if middle.Position < from {
-			in.head = middle
-		} else {
-			end = middle.start
-		}
+	t, err := newText(file, f.format)
+	if err == nil {
+		err = t.seek(math.MaxUint64)
 	}
-	if err := in.checkHeader(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	in.lines = bufio.NewReaderSize(io.NewSectionReader(file, in.head.end, max(info.Size()-in.head.end, 0)), mergeBuffer)
-	for err = in.advance(); err == nil && in.line != nil && in.head.Position < from; {
-		err = in.advance()
+	in := &input{text: t, Origin: t.head.Origin}
+	if err := f.checkPast(in); err != nil {
+		return nil, err
 	}
-	return in, err
+	return in, in.seek(from)
 }
 
-func (in *input) checkHeader() error {
-	start := make([]byte, len(csvHeader))
-	n, err := in.file.ReadAt(start, 0)
-	if err != nil && err != io.EOF {
-		return err
+// checkPast fails if an input differs from f in the last trade of f that it could hold, or has one that f has passed over.
+func (f *File) checkPast(in *input) error {
+	if shared := min(f.Last.Position, in.head.Position); shared > 0 {
+		if err := errors.Join(in.seek(shared), f.stored.seek(in.head.Position)); err != nil {
+			return err
+		}
+		both := in.head.Position == f.stored.head.Position
+		if both && in.head.ID != f.stored.head.ID {
+			return fmt.Errorf("its trade %d is not that of %s, so they are not of one ledger; choose a new file for --out", in.head.Position, f.file.Name())
+		}
+		in.continues = both
 	}
-	if !in.format.begins(start[:n]) {
-		return in.damaged(0)
+	for _, gap := range f.Skipped {
+		first := max(gap.First, f.from)
+		if first > gap.Last {
+			continue
+		}
+		if err := in.seek(first); err != nil {
+			return err
+		}
+		if in.line != nil && in.head.Position <= gap.Last {
+			return fmt.Errorf("it holds position %d, which %s has gone past; merge into a new file, or leave that out with a higher --from", in.head.Position, f.file.Name())
+		}
 	}
 	return nil
 }
 
-// advance moves to the next line. A last one that is not whole is still being written.
-func (in *input) advance() error {
-	line, err := in.lines.ReadSlice('\n')
-	in.line, in.before = nil, in.head
-	if err == io.EOF {
-		return nil
+func (f *File) checkLedgers(inputs []*input) error {
+	var first *input
+	for _, in := range inputs {
+		if first == nil && in.known() {
+			first = in
+		}
+		if in.known() && in.Ledger != first.Ledger {
+			return code.BadConfig.Errorf("%s and %s are not of one ledger", first.file.Name(), in.file.Name())
+		}
 	}
-	if err != nil && err != bufio.ErrBufferFull {
-		return err
+	if f.Last.Position > 0 && !slices.ContainsFunc(inputs, func(in *input) bool { return in.continues }) {
+		return code.BadConfig.Errorf("out: nothing shows that %s is of the same ledger as these files; name the file that held its last trade, %d, as well, or choose a new file", f.file.Name(), f.Last.Position)
 	}
-	m, err := in.parse(line, in.before.end)
-	if err != nil {
-		return err
-	}
-	if !m.follows(in.before) {
-		return misplaced(in.before, m)
-	}
-	in.line, in.head = line, m
 	return nil
 }

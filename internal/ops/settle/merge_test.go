@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,15 +13,20 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/ops/settle"
 )
 
 // settleShard adds a shard's trades to a file, and returns its path.
 func settleShard(t testing.TB, dir string, format settle.Format, name string, list []*client.Trade) string {
+	return settleShardOf(t, digest.Hash{1}, dir, format, name, list)
+}
+
+func settleShardOf(t testing.TB, ledger digest.Hash, dir string, format settle.Format, name string, list []*client.Trade) string {
 	var shard client.Shard
 	path := filepath.Join(dir, strings.ReplaceAll(name, "/", "of"))
 	err := shard.UnmarshalText([]byte(name))
-	f, openErr := settle.Open(path, format, shard, math.MaxInt64)
+	f, openErr := settle.Open(path, format, settle.Origin{Shard: shard, Ledger: ledger}, 1)
 	if err := errors.Join(err, openErr); err != nil {
 		t.Fatal(err)
 	}
@@ -41,11 +45,11 @@ func settleShard(t testing.TB, dir string, format settle.Format, name string, li
 }
 
 func merge(t testing.TB, out string, format settle.Format, from uint64, paths ...string) (next uint64, text []byte, err error) {
-	f, err := settle.Open(out, format, client.Shard{}, math.MaxInt64)
+	f, err := settle.Open(out, format, settle.Origin{}, from)
 	if err != nil {
 		t.Fatal(err)
 	}
-	next, err = f.Merge(t.Context(), from, paths)
+	next, err = f.Merge(t.Context(), paths)
 	err = errors.Join(err, f.Close())
 	text, _ = os.ReadFile(out)
 	return next, text, err
@@ -125,13 +129,56 @@ func TestMergeLeavesNothingOutAndMixesNothingIn(t *testing.T) {
 	}
 }
 
+func TestAMergeKeepsToOneLedger(t *testing.T) {
+	own, other := unevenTrades(12), unevenTrades(12)
+	for _, trade := range other {
+		trade.ID[1] = 1
+	}
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		file := func(ledger byte, shard string, list []*client.Trade) string {
+			return settleShardOf(t, digest.Hash{ledger}, t.TempDir(), format, shard, list)
+		}
+		for how, paths := range map[string][]string{
+			"another's output":             {file(2, "1/1", other[:5]), file(1, "1/2:4", own), file(1, "2/2:4", own)},
+			"another's longer output":      {file(2, "1/1", other), file(1, "1/2:4", own[:6]), file(1, "2/2:4", own[:6])},
+			"another's earlier period":     {file(2, "1/1", other[:5]), file(1, "1/2:4", own[5:]), file(1, "2/2:4", own[5:])},
+			"another's shard":              {file(1, "1/1", nil), file(1, "1/2:4", own), file(2, "2/2:4", other)},
+			"another's shard, on resuming": {file(1, "1/1", own[:2]), file(1, "1/2:4", own), file(2, "2/2:4", other)},
+		} {
+			before, _ := os.ReadFile(paths[0])
+			_, after, err := merge(t, paths[0], format, 1, paths[1:]...)
+			if err == nil || !strings.Contains(err.Error(), " ledger") || !bytes.Equal(before, after) {
+				t.Errorf("%s, %s: the output grew by %d bytes: %v", format, how, len(after)-len(before), err)
+			}
+		}
+	}
+}
+
+func TestAMergeThatCanNeverBeWholeFails(t *testing.T) {
+	list := unevenTrades(12)
+	file := func(shard string, list []*client.Trade) string {
+		return settleShard(t, t.TempDir(), settle.JSON, shard, list)
+	}
+	for want, paths := range map[string][]string{
+		"--from 3":                 {file("1/1", nil), file("1/2:4", list[2:4]), file("2/2:4", nil)},
+		"--from 7":                 {file("1/1", nil), file("1/2:4", nil), file("2/2:4", list[6:8])},
+		"--from 4":                 {file("1/1", nil), file("1/2:4", slices.Concat(list[:1], list[3:4])), file("2/2:4", nil)},
+		"that takes position 5":    {file("1/1", nil), file("1/2:4", list[:8])},
+		"holds position 1, which ": {file("1/1", list[4:]), file("1/2:4", list), file("2/2:4", list)},
+	} {
+		if _, _, err := merge(t, paths[0], settle.JSON, 1, paths[1:]...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, and got %v", want, err)
+		}
+	}
+}
+
 func TestAFileResumesOnlyAsItsOwnShard(t *testing.T) {
 	path := settleShard(t, t.TempDir(), settle.JSON, "1/2:4", unevenTrades(30))
 	other, _ := client.NewShard(2, 2, 4)
-	if _, err := settle.Open(path, settle.JSON, other, math.MaxInt64); err == nil || !strings.Contains(err.Error(), "not of shard 2/2:4") {
+	if _, err := settle.Open(path, settle.JSON, settle.Origin{Shard: other}, 1); err == nil || !strings.Contains(err.Error(), "not of shard 2/2:4") {
 		t.Errorf("as another shard: %v", err)
 	}
-	f, err := settle.Open(path, settle.JSON, client.Shard{}, math.MaxInt64)
+	f, err := settle.Open(path, settle.JSON, settle.Origin{}, 1)
 	if err != nil || len(f.Skipped) != 3 {
 		t.Fatalf("as the whole ledger, it should show the gaps that stop a settlement: %v", err)
 	}
@@ -148,11 +195,11 @@ func BenchmarkMerge(b *testing.B) {
 	for b.Loop() {
 		out := filepath.Join(dir, "out")
 		os.Remove(out)
-		f, err := settle.Open(out, settle.JSON, client.Shard{}, 0)
+		f, err := settle.Open(out, settle.JSON, settle.Origin{}, 1)
 		if err != nil {
 			b.Fatal(err)
 		}
-		if next, err := f.Merge(b.Context(), 1, paths); errors.Join(err, f.Close()) != nil || next != count+1 {
+		if next, err := f.Merge(b.Context(), paths); errors.Join(err, f.Close()) != nil || next != count+1 {
 			b.Fatal(next, err)
 		}
 	}

@@ -2,9 +2,9 @@ package settle_test
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -28,7 +28,7 @@ func trades(bodies ...string) (list []*client.Trade) {
 
 // resume writes the trades that the file lacks, and returns all that it then holds.
 func resume(t *testing.T, path string, format settle.Format, list []*client.Trade) []byte {
-	f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
+	f, err := settle.Open(path, format, settle.Origin{}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +67,7 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 		path := filepath.Join(dir, string(other))
 		for _, text := range []string{string(resume(t, path, other, trades("a"))), "a note", "a note\nand more", "{}\n", "\n"} {
 			os.WriteFile(path, []byte(text), 0o600)
-			_, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
+			_, err := settle.Open(path, format, settle.Origin{}, 1)
 			if after, _ := os.ReadFile(path); !errors.Is(err, client.ErrBadConfig) || string(after) != text {
 				t.Errorf("as %s, %q became %q: %v", format, text, after, err)
 			}
@@ -77,19 +77,19 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 
 func TestOneWriterAtATime(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "out")
-	first, err := settle.Open(path, settle.JSON, client.Shard{}, math.MaxInt64)
+	first, err := settle.Open(path, settle.JSON, settle.Origin{}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer first.Close()
-	if _, err := settle.Open(path, settle.JSON, client.Shard{}, math.MaxInt64); !errors.Is(err, client.ErrBadConfig) {
+	if _, err := settle.Open(path, settle.JSON, settle.Origin{}, 1); !errors.Is(err, client.ErrBadConfig) {
 		t.Error(err)
 	}
 }
 
 func TestJunkHasEmptyData(t *testing.T) {
 	var out bytes.Buffer
-	w, _ := settle.NewWriter(&out, settle.JSON)
+	w, _ := settle.NewWriter(&out, settle.JSON, settle.Origin{})
 	if err := w.Write(&client.Trade{Malformed: true}, deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindMalformed}}); err != nil || !bytes.Contains(out.Bytes(), []byte(`"data":"","malformed":true`)) {
 		t.Errorf("%s, %v", &out, err)
 	}
@@ -105,7 +105,7 @@ func TestNoFlippedBitSurvivesAResumption(t *testing.T) {
 			damaged := bytes.Clone(good)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			os.WriteFile(path, damaged, 0o600)
-			f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
+			f, err := settle.Open(path, format, settle.Origin{}, 1)
 			if err == nil {
 				f.Close()
 				if !bytes.Equal(resume(t, path, format, list), good) {
@@ -118,40 +118,60 @@ func TestNoFlippedBitSurvivesAResumption(t *testing.T) {
 	}
 }
 
-func TestRunsWithASmallBudgetComeRoundToEveryLine(t *testing.T) {
-	const budget = 2000
+func TestEveryRunChecksEveryLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "out")
 	good := resume(t, path, settle.JSON, trades(slices.Repeat([]string{"body"}, 40)...))
-	refused := func() bool {
-		f, err := settle.Open(path, settle.JSON, client.Shard{}, budget)
-		if err == nil {
-			f.Close()
-		}
-		return err != nil
-	}
-	runs, mostRuns := len(good)/budget+1, 0
-	for range 2 * runs {
-		if refused() {
-			t.Fatal("a good file is refused")
-		}
-	}
 	for at := 0; at < len(good)-1; at += 97 {
 		damaged := bytes.Clone(good)
 		damaged[at] ^= 1
 		os.WriteFile(path, damaged, 0o600)
-		run := 1
-		for ; !refused(); run++ {
-			if run == runs {
-				t.Fatalf("%d runs missed byte %d", runs, at)
+		for run := range 2 {
+			if _, err := settle.Open(path, settle.JSON, settle.Origin{}, 1); err == nil {
+				t.Fatalf("run %d missed byte %d", run+1, at)
 			}
 		}
-		if !refused() {
-			t.Fatalf("running again passed over byte %d", at)
-		}
-		mostRuns = max(mostRuns, run)
 	}
-	if mostRuns == 1 {
-		t.Error("every run read the whole file")
+}
+
+func TestALaterPeriodDeletesNoLineOfAnEarlierOne(t *testing.T) {
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		path := filepath.Join(t.TempDir(), "out")
+		good := string(resume(t, path, format, trades("a", "b", "c")))
+		for saved, mends := range map[string]bool{good[:len(good)-1]: true, good[:len(good)-5]: false, strings.ReplaceAll(good, "\n", "\r"): false} {
+			os.WriteFile(path, []byte(saved), 0o600)
+			f, err := settle.Open(path, format, settle.Origin{}, 4)
+			want := saved
+			if err == nil {
+				want = good
+				f.Close()
+			}
+			if after, _ := os.ReadFile(path); (err == nil) != mends || string(after) != want {
+				t.Errorf("%q became %q: %v", saved, after, err)
+			}
+		}
+	}
+}
+
+func TestCSVHasNamesAsText(t *testing.T) {
+	var out bytes.Buffer
+	w, _ := settle.NewWriter(&out, settle.CSV, settle.Origin{})
+	err := w.Write(trades("a")[0], deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindOther, Parties: client.Parties{Author: "007", To: "school"}}})
+	rows, badCSV := csv.NewReader(&out).ReadAll()
+	if err := errors.Join(err, badCSV); err != nil || !slices.Equal(rows[1][3:5], []string{`="007"`, "school"}) {
+		t.Errorf("%q: %v", rows, err)
+	}
+}
+
+func TestNamesStayTextInASpreadsheet(t *testing.T) {
+	for _, name := range []string{"007", "1e5", "1-2", "12.5", "true", "mar-1", "sept2", "okt.2027"} {
+		if got := settle.AsText(name); got != `="`+name+`"` {
+			t.Errorf("%s is written as %s", name, got)
+		}
+	}
+	for _, name := range []string{"m0", "bakery", "market", "house-12"} {
+		if got := settle.AsText(name); got != name {
+			t.Errorf("%s is written as %s", name, got)
+		}
 	}
 }
 
@@ -162,7 +182,7 @@ func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
 		var skipped []client.Span
 		var position uint64
 		for range 4 {
-			f, err := settle.Open(path, format, client.Shard{}, math.MaxInt64)
+			f, err := settle.Open(path, format, settle.Origin{}, 1)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -185,20 +205,13 @@ func TestAFileKnowsWhichPositionsItLacks(t *testing.T) {
 	}
 }
 
-// Every run of lines is doubled, taken out, and swapped with the next line. A whole check must refuse the
-// file and name a prefix that mends it. Checks with a small budget must refuse it before they have come round.
+// Every run of lines is doubled, taken out, and swapped with the next line. The check must refuse the
+// file and name a prefix that mends it.
 func TestLinesThatAreDoubledMissingOrMovedAreRefused(t *testing.T) {
 	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
 		path, list := filepath.Join(t.TempDir(), "out"), trades(slices.Repeat([]string{"body"}, 7)...)
 		good := resume(t, path, format, list)
 		lines := slices.Collect(bytes.Lines(good))
-		open := func(budget int64) error {
-			f, err := settle.Open(path, format, client.Shard{}, budget)
-			if err != nil {
-				return err
-			}
-			return f.Close()
-		}
 		for j := 1; j < len(lines); j++ {
 			for i := max(j-2, 0); i < j; i++ {
 				for how, edited := range map[string][][]byte{
@@ -208,14 +221,10 @@ func TestLinesThatAreDoubledMissingOrMovedAreRefused(t *testing.T) {
 				} {
 					text := bytes.Join(edited, nil)
 					os.WriteFile(path, text, 0o600)
-					var partial error
-					for run := 0; partial == nil && run <= 2*len(edited); run++ {
-						partial = open(int64(len(lines[1])))
-					}
-					whole := open(math.MaxInt64)
+					_, whole := settle.Open(path, format, settle.Origin{}, 1)
 					after, _ := os.ReadFile(path)
-					if whole == nil || partial == nil || !bytes.Equal(after, text) {
-						t.Fatalf("%s, with lines %d to %d %s: a whole check says %v, and partial ones %v", format, i+1, j, how, whole, partial)
+					if whole == nil || !bytes.Equal(after, text) {
+						t.Fatalf("%s, with lines %d to %d %s: the check says %v", format, i+1, j, how, whole)
 					}
 					var keep int64
 					fmt.Sscan(whole.Error()[strings.Index(whole.Error(), "its first ")+len("its first "):], &keep)
@@ -242,7 +251,7 @@ func TestAFileThatIsTouchedInUseStopsTheRun(t *testing.T) {
 		for _, next := range []string{"a trade", "the end"} {
 			path, list := filepath.Join(t.TempDir(), "out"), trades("a", "b")
 			text := resume(t, path, settle.CSV, list[:1])
-			f, err := settle.Open(path, settle.CSV, client.Shard{}, math.MaxInt64)
+			f, err := settle.Open(path, settle.CSV, settle.Origin{}, 1)
 			if err := errors.Join(err, touch(path, text)); err != nil {
 				t.Fatal(err)
 			}
