@@ -14,6 +14,9 @@ func (l *Ledger) ID() digest.Hash { return l.verifier.Ledger() }
 // Keys returns the member's secrets, for layers above the ledger that sign in its name.
 func (m *Member) Keys() *Keys { return m.keys }
 
+// AllKeys is Keys, followed by the former keys that the member holds.
+func (m *Member) AllKeys() []*Keys { return m.allKeys() }
+
 // Addresses returns the member's address, and then those of the former keys that it holds.
 func (m *Member) Addresses() (addresses []Address) {
 	for _, keys := range m.allKeys() {

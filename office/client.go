@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -43,12 +44,14 @@ type Client struct {
 
 	member  *client.Member
 	contact Contact
+
+	disclosing *sync.Mutex // an inbox checks many trades at once, and an office takes few calls of one member
 }
 
 // New returns a client. It makes no connection yet.
 func New(m *client.Member, contact Contact) *Client {
 	contact.Member = cmp.Or(contact.Member, deal.Office)
-	return &Client{Wait: 30 * time.Second, member: m, contact: contact}
+	return &Client{Wait: 30 * time.Second, member: m, contact: contact, disclosing: new(sync.Mutex)}
 }
 
 // Open is New with the contact that a profile holds.
@@ -126,6 +129,9 @@ func (c *Client) post(ctx context.Context, path string, request any) (*http.Resp
 	return response, nil
 }
 
+// maxFrame is well over the disclosure of the largest trade.
+const maxFrame = 1 << 20
+
 // call passes on the items of one answer, and returns its end.
 func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (*End, error) {
 	response, err := c.post(ctx, path, request)
@@ -133,7 +139,9 @@ func call[End, Item any](ctx context.Context, c *Client, path string, request an
 		return nil, err
 	}
 	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(nil, maxFrame)
+	for lines.Scan() {
 		var f officeapi.Frame[Item, End]
 		switch err := json.Unmarshal(lines.Bytes(), &f); {
 		case len(lines.Bytes()) == 0: // a heartbeat

@@ -131,6 +131,9 @@ func (c *Client) checkAll(ctx context.Context, entries []Entry) ([]*Item, []erro
 // Check rebuilds an entry's trade from the ledger. It fails with ErrBadInbox if that contradicts the entry.
 func (c *Client) Check(ctx context.Context, e Entry) (*Item, error) {
 	saved, verdict, err := deal.Read(ctx, c.member, e.ID)
+	if errors.Is(err, client.ErrNotAuthorized) && !c.hasLostKeys() {
+		saved, verdict, err = c.readDisclosed(ctx, e)
+	}
 	switch {
 	case errors.Is(err, client.ErrWrittenOff):
 		verdict.Kind = energy.KindWrittenOff

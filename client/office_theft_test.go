@@ -1,0 +1,102 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/office"
+)
+
+// saveWithSpoiledTag saves a trade as a thief of the author's key can, so that the key's owner does not recognize it.
+func (g *grid) saveWithSpoiledTag() *share.Draft {
+	d, ledger := g.Draft(client.MaxBody), g.Genesis.ID()
+	id := d.ID()
+	d.Readers[0][0]++
+	d.Signature = readtest.Author.Signer().Sign(digest.Sum(digest.TradeSignature, ledger[:], id[:], d.Readers[0][:], d.Readers[1][:], d.To.Sign[:], d.To.Read[:], d.Body))
+	_, err := g.Save(0, g.Splitter().Split(d))
+	g.must(err)
+	return d
+}
+
+func TestAnInboxHasWhatAThiefHidFromItsMember(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	hidden := g.saveWithSpoiledTag()
+	g.Trade(1, 100)
+	contact, _ := g.runOffice()
+	items, err := inbox(within(t, ample), office.New(g.member(1), contact))
+	if err != nil || len(items) != 2 || string(items[0].Data) != string(hidden.Body) {
+		t.Errorf("the inbox has %d trades, and ends with %v", len(items), err)
+	}
+
+	g.replaceKeys("ann", newAnn)
+	heir := client.NewKeys([32]byte{newAnn})
+	for _, c := range []struct {
+		caller, signer *client.Keys
+		position       uint64
+		want           string
+	}{
+		{heir, readtest.Author, 1, `{"end":{"disclosure":`},
+		{heir, heir, 1, `{"code":"not_authorized"`},
+		{heir, readtest.Author, 0, `{"code":"not_authorized"`},
+		{readtest.Stranger, readtest.Author, 1, `{"code":"not_authorized"`},
+	} {
+		r := officeapi.Request[officeapi.Authorship]{Ledger: g.Genesis.ID(), Through: c.position}
+		r.Query.Signatures = []sign.Signature{c.signer.Signer().Sign(officeapi.AuthorshipDigest(r.Ledger, c.position, c.caller.Address().Sign))}
+		request, _ := json.Marshal(r)
+		settings := pin.Client(func(client.PublicKey) bool { return true })
+		settings.Certificates = []tls.Certificate{pin.Certificate(c.caller.Signer())}
+		web := http.Client{Transport: &http.Transport{TLSClientConfig: settings}}
+		response, err := web.Post("https://"+contact.Address+officeapi.DisclosurePath, "application/json", strings.NewReader(string(request)))
+		g.must(err)
+		answer, err := io.ReadAll(response.Body)
+		if err != nil || !strings.Contains(string(answer), c.want) {
+			t.Errorf("want %s, and got %.80s and %v", c.want, answer, err)
+		}
+	}
+}
+
+func TestAMemberReadsWhatAThiefSignedWithItsKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 350, `its owner gets not_authorized`, func(t *testing.T) {
+		g := newMarket(t)
+		if _, err := g.member(1).Read(within(t, ample), g.saveWithSpoiledTag().ID()); err != nil {
+			t.Errorf("a key has signed a trade, and its owner gets %v", err)
+		}
+	})
+}
+
+func TestCorrectionsWithALaterWriteOffAreIncomplete(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(2, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
+	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
+	g.bad.set(hiding)
+	g.good.set(hiding)
+	contact, _ := g.runOffice()
+	o, p := office.New(g.member(settlementSeed), contact), someDay
+	for accounted, want := range map[uint64]error{1: client.ErrWrittenOff, 2: nil} {
+		p.AsOf, p.AccountedFor = 1, accounted
+		summary, err := o.Review(within(t, ample), p, nil)
+		if !errors.Is(err, want) || summary.LostSince != 1 {
+			t.Errorf("with %d accounted for, the corrections end with %+v and %v", accounted, summary, err)
+		}
+	}
+}
