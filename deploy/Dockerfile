@@ -12,8 +12,10 @@ RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /sealed ./cmd/sealed
 
-# Links are pinned to keys on the ledger, so the image needs no certificates.
+# Links are pinned to keys on the ledger. The certificates are for an archive's bucket and the office's
+# database. For a private authority, mount its certificate and name it in SSL_CERT_FILE.
 FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /sealed /sealed
 USER 65532
 EXPOSE 7400 7420

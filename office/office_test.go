@@ -40,6 +40,16 @@ func TestAMonthStartsOnItsFirstDayWhereClocksSkipMidnight(t *testing.T) {
 	}
 }
 
+func TestADayStartsAtItsFirstMidnight(t *testing.T) {
+	for name, want := range map[string]string{"Asia/Amman": "2021-10-29T00:00:00+03:00", "America/Havana": "2021-11-07T00:00:00-04:00"} {
+		zone, _ := time.LoadLocation(name)
+		day, _ := time.Parse(time.RFC3339, want)
+		if got := Days(day, 0, 1, zone).From; !got.Equal(day) {
+			t.Errorf("in %s the day starts at %v, and not at %s", name, got, want)
+		}
+	}
+}
+
 func TestTheClientLinksNoDatabase(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", ".").Output()
 	if driver := regexp.MustCompile(`sqlite|pgx`).Find(out); err != nil || driver != nil {

@@ -36,11 +36,15 @@ func Days(first time.Time, months, days int, zone *time.Location) Period {
 	return Period{From: dayStart(year, month, day, zone), To: dayStart(year, month+time.Month(months), day+days, zone)}
 }
 
-// dayStart returns the first instant of a day, which is not midnight where clocks skip that.
+// dayStart returns the first instant of a day, which is not midnight where clocks skip that, and is the first of two where they repeat it.
 func dayStart(year int, month time.Month, day int, zone *time.Location) time.Time {
 	t := time.Date(year, month, day, 0, 0, 0, 0, zone)
 	if t.Hour() > 12 {
 		_, t = t.ZoneBounds()
+	}
+	if before := t.Add(-time.Second); before.Day() == t.Day() {
+		hour, minute, second := before.Clock()
+		return before.Add(-time.Duration((hour*60+minute)*60+second) * time.Second)
 	}
 	return t
 }

@@ -27,7 +27,7 @@ type dealOffer struct {
 	Buy      bool          `required:"" xor:"side" help:"Offer to buy."`
 	Wh       uint64        `required:"" placeholder:"N" help:"The amount, in watt-hours."`
 	Price    int64         `required:"" signed:"" placeholder:"N" help:"Millionths of the currency for a kWh. Below zero the seller pays."`
-	Start    *time.Time    `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
+	Start    time.Time     `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
 	Minutes  uint32        `default:"15" help:"How long delivery lasts."`
 	ValidFor time.Duration `default:"15m" help:"How long the offer can be accepted. It cannot be withdrawn before."`
 	Note     string        `placeholder:"TEXT" help:"A note that both parties sign."`
@@ -38,8 +38,6 @@ func (c *dealOffer) Validate() error {
 	switch {
 	case c.Sell == c.Buy: // the parser takes --sell=false for a side that was given
 		return errors.New("--sell, --buy: give the one that you mean, with no value; false names no side")
-	case c.Start != nil && c.Start.IsZero():
-		return errors.New("--start: is the time that stands for none in some languages; give the start of the delivery, or leave the flag out")
 	case c.Minutes == 0 || c.Minutes > uint32(deal.MaxDelivery/time.Minute):
 		return errors.New("--minutes: choose from 1 to 527040, which is 366 days")
 	}
@@ -48,7 +46,7 @@ func (c *dealOffer) Validate() error {
 
 func (c *dealOffer) Run(ctx context.Context) error {
 	const quarter = 15 * time.Minute
-	start := *cmp.Or(c.Start, new(time.Now().Truncate(quarter).Add(quarter)))
+	start := cmp.Or(c.Start, time.Now().Truncate(quarter).Add(quarter))
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	return c.with(func(member *client.Member) error {

@@ -119,3 +119,12 @@ func TestTheRunbookFitsTheUnit(t *testing.T) {
 		}
 	}
 }
+
+// No container engine is at hand, so this reads the recipe.
+func TestTheImageHasCertificatesWhereGoLooksForThem(t *testing.T) {
+	recipe, err := os.ReadFile("../../deploy/Dockerfile")
+	_, image, _ := strings.Cut(string(recipe), "FROM scratch")
+	if err != nil || !strings.Contains(image, "/ca-certificates.crt /etc/ssl/certs/\n") {
+		t.Errorf("the image could verify no bucket and no database: %v", err)
+	}
+}

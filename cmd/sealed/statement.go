@@ -32,7 +32,7 @@ type statementCommand struct {
 
 func (c *statementCommand) period() (p office.Period, err error) {
 	zone, err := time.LoadLocation(c.Zone)
-	if err != nil || zone == time.Local {
+	if err != nil || zone == time.Local || c.Zone == "localtime" { // both stand for this machine's
 		return p, fmt.Errorf("--zone: %q is no time zone; name one such as Europe/Berlin", c.Zone)
 	}
 	flag, layout, text, months, days := "--month", "2006-01", c.Month, 1, 0

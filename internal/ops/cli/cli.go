@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
@@ -94,7 +95,7 @@ func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 }
 
 // checkFlags refuses what the parser takes in silence: a flag that is given twice, of which the
-// last would win, an empty value, which is how a variable that is not set arrives, and a
+// last would win, an empty value or zero time, which is how a variable that is not set arrives, and a
 // path such as --dir=~/keys, which would make a folder named ~.
 func checkFlags(command *kong.Context) error {
 	given := make(map[*kong.Flag]bool)
@@ -112,6 +113,8 @@ func checkFlags(command *kong.Context) error {
 		switch {
 		case last == "", last == "--"+flag.Name+"=":
 			return fmt.Errorf("--%s: is empty; give it a value, or leave it out", flag.Name)
+		case flag.Target.Type() == reflect.TypeFor[time.Time]() && flag.Target.Interface().(time.Time).IsZero():
+			return fmt.Errorf("--%s: is the time that stands for none in some languages; give a true time, or leave it out", flag.Name)
 		case flag.IsCumulative() && strings.HasSuffix(last, ","):
 			return fmt.Errorf("--%s: has an empty item after its last comma", flag.Name)
 		case (flag.PlaceHolder == "FILE" || flag.PlaceHolder == "DIR") && strings.HasPrefix(flag.Target.String(), "~/"):

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +28,7 @@ import (
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/plain"
 	"tidewater.example/sealed/internal/storage/scrub"
 )
 
@@ -93,7 +93,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 
 // resetCommand is what resets the node of a config file.
 func resetCommand(path string) string {
-	if absolute, err := filepath.Abs(path); err == nil {
+	if absolute, err := plain.Abs(path); err == nil {
 		path = absolute
 	}
 	return "sealed operator reset --dir OPERATOR_FOLDER --config " + path

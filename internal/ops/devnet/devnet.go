@@ -26,6 +26,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 const (
@@ -76,7 +77,7 @@ func (p Process) IsGateway() bool { return p.Seat < 0 && !p.IsOffice() }
 
 // Open finds the cluster in dir.
 func Open(dir string) (*Cluster, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := plain.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +172,7 @@ func (c *Cluster) FoundingKeyPath(p Process) string { return c.file(p, foundingK
 // KeepDataIn puts the nodes' folders on another disk. It must come before they
 // first start.
 func (c *Cluster) KeepDataIn(dir string) error {
-	dir, err := filepath.Abs(dir)
+	dir, err := plain.Abs(dir)
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@
 // or written twice. It fails if it is served nothing for a minute (--timeout). Over a slow link it asks for less at
 // a time, as find does. --follow keeps it running through outages, and says on standard error each minute that no
 // gateway has answered. It also follows changes of gateways, and on a terminal it shows its progress. Trades that
-// no grant covers are left out, so after a grant ends, a run that is following falls silent. After a revocation it
-// fails with not_authorized.
+// no grant covers are left out, and standard error says where. After a grant ends, a run that is following waits for
+// another, and fails with not_authorized if it is stopped meanwhile. After a revocation it fails so at once.
 //
 // settle and find exit 0 only if a quorum of dealers has signed during the run that there is no later trade. With
 // fewer, but over a third, they still print every trade, and then fail with unconfirmed. Open bugs can stop them
@@ -33,12 +33,15 @@
 // base64.
 //
 // Each line has count, the number of trades up to it, by which a later run finds the gaps. It ends in checksum, the
-// CRC-32C of the line's bytes before that field's comma. Before it resumes, settle checks a file of up to 256 MiB
-// whole. Of a larger one it checks the last 64 MiB and the next 256 MiB of the rest, and keeps its place in
-// FILE.checked. Run it with --check-all before you bill from such a file. On damage it stops, changes nothing, and
+// CRC-32C of the line's bytes before that field's comma. Before it resumes, settle checks every line of its file.
+// On damage it stops, changes nothing, and
 // says how much of the file to keep. The check notices a damaged line by its checksum, and a line that is doubled,
 // missing or moved by its count and position. Lines that are missing from the end are written again. It is no
-// defence against someone who also rewrites the counts and checksums.
+// defence against someone who also rewrites the counts and checksums. A last line that lacks only its line break gets
+// it back. One that is cut short is written again, and a run that starts past it refuses the file.
+//
+// A file belongs to one ledger. settle looks up its last trade, and merge finds a trade that it shares with an input.
+// A shard's lines have shard and ledger before count, which merge compares and leaves out.
 //
 // Stop settle before you rotate, compress or edit its file. If the file is removed, replaced or changed in length
 // during a run, the run fails at the next trade or at its end, and writes no more.
@@ -49,8 +52,9 @@
 //
 // --from and --to give the first and the last position to print. --since and --until go by the time of a trade's
 // block, and --until is left out. Without --follow, an end that the ledger has not reached is an error. With it,
-// the run waits for position --to, or for a trade at or after --until. In the SDK, PositionAt finds the position of
-// a time. For sums, use the office's statement.
+// the run waits for that end, and fails if it is stopped first. The ledger has reached a time once a sealed block is
+// dated then or later. If it is idle, the run has the dealers seal an empty one. So periods that meet at a time hold
+// each trade exactly once, whatever this machine's clock says. In the SDK, use SettleRange. For sums, use the office's statement.
 //
 // A trade is judged by the roster that was in force at its block, so a member's trades keep their name and price
 // after it leaves or replaces its keys. If the profile's roster is older than that, settle fetches a newer one from

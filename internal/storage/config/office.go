@@ -40,9 +40,12 @@ func LoadOffice(path string) (*Office, error) {
 }
 
 func (o *Office) check(dir string) (err error) {
+	address, _, _ := strings.Cut(o.Database, "?")
 	switch {
 	case o.Profile == "" || o.Database == "":
 		return errors.New(`profile, database: give both, as in profile = "office" and database = "books.db"`)
+	case IsPostgres(o.Database) && strings.Count(address, "@") > 1: // or errors would show the rest of a password as the host
+		return errors.New("database: has more than one @; within a name or a password, write it as %40")
 	case IsPostgres(o.Database):
 	case strings.ContainsAny(o.Database, ":="): // or a mistyped URL would become the name of a file, password and all
 		return errors.New("database: is neither a plain path nor a URL that begins with postgres://")

@@ -31,3 +31,10 @@ func TestParentsAreThoseOfALinksTarget(t *testing.T) {
 		t.Errorf("with the data beside the link, the error is %v", err)
 	}
 }
+
+func TestAPasswordWithAnAtSignIsRefusedUnseen(t *testing.T) {
+	o := Office{Profile: ".", Database: "postgres://office:top@secret@db.example.org/books", Listen: "127.0.0.1:7425"}
+	if err := o.check("."); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -43,7 +43,7 @@ type stampRecord struct {
 
 // MakeOutbox makes an outbox's folder if need be, and stamps one that may stand in for a lost one.
 func MakeOutbox(dir string) error {
-	dir, err := filepath.Abs(dir)
+	dir, err := plain.Abs(dir)
 	if err != nil {
 		return err
 	}
