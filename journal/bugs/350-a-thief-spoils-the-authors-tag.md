@@ -1,0 +1,15 @@
+# 350. A thief's trade can be hidden from the owner of the key
+
+**Status: fixed in part.**
+
+**Found by.** An independent tester, a model, on real processes.
+
+**How it shows.** Whoever has a member's key saves a sale with a random author's tag. It binds, and is in the member's statement. `find` leaves it out, and `read`, `prove` and `deal cancel` give `not_authorized`. `inbox` failed with `bad_inbox`, and listed nothing later.
+
+**Cause.** No reader but the author can check that tag. The design took it that an author who spoils it shuts out only itself.
+
+**Fix.** The inbox is fixed. It asks the office for the trade's disclosure, with a signature by the key that signed the trade, and verifies it. Marking the entry unreadable on the office's word was rejected, since an office could then forge entries.
+
+**Left.** The other four commands do not use the office. A grant's holder can `prove` the trade, and `settlement` can void it. A full cure has the author prove its tag to every reader, which changes the format of a trade.
+
+**Test.** `TestAnInboxHasWhatAThiefHidFromItsMember` passes. `TestAMemberReadsWhatAThiefSignedWithItsKey` is expected to fail.
