@@ -78,7 +78,7 @@ func (m *Member) datedTip(ctx context.Context, t time.Time) (*ledger.Header, err
 }
 
 func notYet(tip *ledger.Header, t time.Time) error {
-	return code.Unavailable.Errorf("the ledger's last block is dated %s, so trades may yet be saved before %s; check this machine's clock, and try again later",
+	return code.Unavailable.Errorf("the ledger's last block is dated %s, so trades may yet be saved before %s; try again later. This machine's clock may be fast, or the gateways or dealers may run a build that seals no block while it is idle",
 		blockTime(tip).Format(time.RFC3339Nano), t.UTC().Format(time.RFC3339Nano))
 }
 

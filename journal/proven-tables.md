@@ -21,7 +21,10 @@ The sums' total is checked at the start only. So rows that vanish together with 
 ## The migration
 
 Computing checksums from the old rows would take a minute, and would vouch for any damage in them. Dropping the tables would lose users' views and privileges, and the only copy of a trade that has been written off since.
-So the columns are added in place, and the office replaces each row as it reads the ledger again, keeping those of lost trades. It answers once that is done, which needs the archives. A second office can answer meanwhile.
+So the columns are added in place, and the office replaces each row as it reads the ledger again, and answers once that is done, which needs the archives. A second office can answer meanwhile.
+
+The first form billed a lost trade from its old row. A tester flipped a bit in one, and got a wrong bill with a sound checksum. Such rows now move to `unproven_` tables, and the trade counts as written off.
+The same tester left an old office running beside the migration, on PostgreSQL. Its rows were taken, with a checksum of 0 by default, so that default is dropped.
 
 ## Cost
 

@@ -53,7 +53,7 @@ type dialect struct {
 var (
 	postgres = &dialect{
 		driver:    "pgx",
-		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)"),
+		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;"),
 		hasSchema: `SELECT to_regclass('office') IS NOT NULL`,
 		parameter: func(n int) string { return fmt.Sprint("$", n) },
 		among:     func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
@@ -66,7 +66,7 @@ var (
 	}
 	sqlite = &dialect{
 		driver:    "sqlite",
-		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID"),
+		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", ""),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter: func(int) string { return "?" },
 		among: func(positions []int64) (string, any) {
@@ -85,6 +85,7 @@ type Books struct {
 	ledger  digest.Hash
 
 	reading   *semaphore.Weighted // the readers' connections
+	returns   returns
 	writing   sync.Mutex
 	fault     atomic.Pointer[error]     // the first that was ErrUnsound
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe

@@ -20,6 +20,10 @@ type review struct {
 
 // Corrections gives each the changes that the trades after a period's AsOf, and up to through, make to that period's deals.
 func (b *Books) Corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
+	return b.returns.steady(func() (*office.Summary, error) { return b.corrections(ctx, p, through, each) })
+}
+
+func (b *Books) corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
 	asOf, err := closedAt(p, through)
 	if err != nil {
 		return nil, err

@@ -168,3 +168,17 @@ func TestRowsThatAreMissingWithTheirSumsAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAMalformedFileEndsTheOffice(t *testing.T) {
+	for _, damage := range []string{
+		"UPDATE deals SET price = 'text'",
+		"PRAGMA writable_schema = on; UPDATE sqlite_schema SET rootpage = (SELECT rootpage FROM sqlite_schema WHERE name = 'voids_by_deal') WHERE name = 'deals'",
+	} {
+		m, path := markettest.New(t, names...), markettest.Databases["SQLite"](t)
+		must(t, open(t, path, m, medley(m, 30)...).Exec(damage))
+		_, err := open(t, path, m).Inbox(t.Context(), "bob", office.Query{}, 30)
+		if !errors.Is(err, books.ErrUnsound) {
+			t.Errorf("after %s, an answer fails with %v", damage, err)
+		}
+	}
+}

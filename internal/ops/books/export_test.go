@@ -42,3 +42,8 @@ func (b *Books) WhileWriting(ctx context.Context, do func()) error {
 		return nil
 	})
 }
+
+func (b *Books) Count(table string) (rows int, err error) {
+	err = b.readers.QueryRow(`SELECT count(*) FROM ` + table).Scan(&rows)
+	return rows, err
+}

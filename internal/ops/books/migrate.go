@@ -4,12 +4,9 @@ package books
 // they have. So the rows stay in place, unchecked, and the office replaces each as it reads the ledger again.
 
 import (
-	"bytes"
 	_ "embed"
-	"errors"
 	"strings"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 )
 
@@ -26,57 +23,30 @@ func (v *view) migrate(ledger []byte, position int64) error {
 	return v.storeHead()
 }
 
-// replaceUnchecked removes the rows of version 1 at a batch's positions. A trade that
-// has been written off since they were made is taken from them, since they may be its only copy.
-func (e *edit) replaceUnchecked(batch []*posting) error {
-	old := *e.view
-	old.trusting = true
-	for i, p := range batch {
-		if p.trade.kind != string(energy.KindWrittenOff) || p.trade.position > e.head.unchecked {
-			continue
-		}
-		kept, err := old.salvage(&p.trade)
-		if err != nil {
-			return err
-		}
-		if kept != nil {
-			batch[i] = kept
+// replaceUnchecked removes the rows of version 1 at a batch's positions. Those of a trade that has been written off since cannot
+// be checked, and so are not billed. They may be its only copy, so they move to tables whose names begin with unproven_.
+func (e *edit) replaceUnchecked(batch []*posting) (err error) {
+	var lost []int64
+	for _, p := range batch {
+		if p.trade.kind == string(energy.KindWrittenOff) {
+			lost = append(lost, p.trade.position)
 		}
 	}
 	for _, table := range []string{"trades", "deals", "one_sided", "voids", "endings"} {
-		err := e.exec(`DELETE FROM `+table+` WHERE position BETWEEN $1 AND $2`, batch[0].trade.position, batch[len(batch)-1].trade.position)
-		if err != nil {
-			return err
+		if err == nil && len(lost) > 0 {
+			err = e.setAside(table, lost)
+		}
+		if err == nil {
+			err = e.exec(`DELETE FROM `+table+` WHERE position BETWEEN $1 AND $2`, batch[0].trade.position, batch[len(batch)-1].trade.position)
 		}
 	}
-	return nil
+	return err
 }
 
-// salvage returns the posting that made the rows of a lost trade, or nil if they do not tell.
-func (v *view) salvage(lost *trade) (*posting, error) {
-	at := []int64{lost.position}
-	trades, err := rowsAt(v, trade{}, at)
-	p := &posting{trade: trades[lost.position]}
-	if err != nil || !bytes.Equal(p.trade.id, lost.id) {
-		return nil, err
+func (v *view) setAside(table string, positions []int64) error {
+	if err := v.exec(`CREATE TABLE IF NOT EXISTS unproven_` + table + ` AS SELECT * FROM ` + table + ` WHERE false`); err != nil {
+		return err
 	}
-	switch energy.Kind(p.trade.kind) {
-	case energy.KindEnergy:
-		var sales map[int64]sale
-		sales, err = rowsAt(v, sale{oneSided: true}, at)
-		p.sale = sales[lost.position]
-	case deal.KindDeal, deal.KindCancel, deal.KindVoid:
-		voids, voidsErr := rowsAt(v, void{}, at)
-		endings, endingsErr := rowsAt(v, ending{}, at)
-		p.reason, p.ends = string(voids[lost.position].reason), len(endings) > 0
-		p.sale, err = v.findDeal(p.trade.deal)
-		err = errors.Join(err, voidsErr, endingsErr)
-	default:
-		return p, nil
-	}
-	if err != nil || p.sale.end <= p.sale.start {
-		return nil, err
-	}
-	p.sale.position = lost.position
-	return p, nil
+	condition, argument := v.dialect.among(positions)
+	return v.exec(`INSERT INTO unproven_`+table+` SELECT * FROM `+table+` WHERE `+condition, argument)
 }

@@ -19,3 +19,6 @@ ALTER TABLE endings ADD class_s {int} NOT NULL DEFAULT 0;
 ALTER TABLE endings ADD start_s {int} NOT NULL DEFAULT 0;
 ALTER TABLE endings ADD checksum {int} NOT NULL DEFAULT 0;
 CREATE UNIQUE INDEX endings_by_delivery ON endings (class_s, start_s, deal);
+
+-- An office of version 1 that still runs must add no row. SQLite refuses one that lacks a column anyway.
+{fence}

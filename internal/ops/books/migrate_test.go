@@ -2,13 +2,16 @@ package books_test
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/office"
 )
 
 // version1 returns a database that has some trades in the tables of version 1, and then takes a statement.
@@ -61,15 +64,24 @@ func TestTheTablesOfVersion1AreCheckedAgainstTheLedger(t *testing.T) {
 	})
 }
 
-func TestAMigrationKeepsTradesThatTheLedgerHasLostSince(t *testing.T) {
+func TestAMigrationSetsAsideWhatTheLedgerHasLostSince(t *testing.T) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m, fresh := markettest.New(t, names...), newDatabase(t)
 		a, b := markettest.Terms("ann", "bob", 1), markettest.Terms("bob", "cho", 20)
 		trades := markettest.Number(1, m.Deal(a), m.Deal(b), m.Deal(a), m.Cancel(a), m.Void(b, "bob"), m.Void(b, "cho"), m.OneSided(a), m.Trade("ann", "bob", []byte("hello")))
-		open(t, fresh, m, trades...)
-		old := version1(t, newDatabase(t), m, trades, "")
-		open(t, old, m, writeOff(trades, func(uint64) bool { return true })...)
+		lost := writeOff(trades, func(uint64) bool { return true })
+		open(t, fresh, m, lost...)
+		old := version1(t, newDatabase(t), m, trades, "UPDATE deals SET amount_wh = 5")
+		migrated := open(t, old, m, lost...)
 		markettest.SameTables(t, fresh, old)
+		for table, want := range map[string]int{"trades": 8, "deals": 2, "one_sided": 1, "voids": 2, "endings": 2} {
+			if got, err := migrated.Count("unproven_" + table); got != want {
+				t.Errorf("%d of %d rows of %s were set aside: %v", got, want, table, err)
+			}
+		}
+		if migrated.Exec("INSERT INTO trades SELECT 9, id, time_ms, kind, refusal, author, counterparty, deal FROM trades WHERE position = 1") == nil {
+			t.Error("an office of version 1 can still add a trade")
+		}
 	})
 }
 
@@ -87,4 +99,16 @@ func TestTradesThatReturnLeaveTheTablesOfALedgerThatLostNone(t *testing.T) {
 		must(t, b.RetryLost(t.Context(), source{m.Roster, trades}))
 		markettest.SameTables(t, fresh, short)
 	})
+}
+
+func TestAStatementBesideAReturnFails(t *testing.T) {
+	m := markettest.New(t, names...)
+	trades := markettest.Number(1, m.Deal(markettest.Terms("ann", "bob", 1)), m.Deal(markettest.Terms("ann", "bob", 20)))
+	b := open(t, markettest.Databases["SQLite"](t), m, writeOff(trades, func(position uint64) bool { return position == 2 })...)
+	summary, err := b.Statement(t.Context(), days(time.June, 1, 1, 0), 2, func(*office.Line) error {
+		return b.RetryLost(t.Context(), source{m.Roster, trades})
+	})
+	if !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("lines that lack a deal end with %+v and %v", summary, err)
+	}
 }

@@ -5,11 +5,14 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/office"
 )
 
 const (
@@ -20,6 +23,20 @@ const (
 	// retryWait is how long a statement waits for the try that it has called for.
 	retryWait = 3 * time.Second
 )
+
+// returns counts the postings of trades that have returned. They change old rows, so an answer
+// that reads in many views holds only if none was under way between its first view and its last.
+type returns struct{ begun, ended atomic.Uint64 }
+
+// steady makes an answer, and fails if a trade was posted into its past meanwhile.
+func (r *returns) steady(answer func() (*office.Summary, error)) (*office.Summary, error) {
+	before := r.ended.Load()
+	summary, err := answer()
+	if err == nil && r.begun.Load() != before {
+		return nil, code.Unavailable.Errorf("a written-off trade was recovered while this answer was made; discard it, and ask again")
+	}
+	return summary, err
+}
 
 // A RangeSource is a Source that can go back for some positions.
 type RangeSource interface {
@@ -72,6 +89,8 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 	if err != nil {
 		return err
 	}
+	b.returns.begun.Add(1)
+	defer b.returns.ended.Add(1)
 	return b.write(ctx, func(e *edit) error {
 		stored, err := e.tradesAt(int64(t.Position))
 		if err != nil {

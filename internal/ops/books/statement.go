@@ -89,6 +89,10 @@ func closedAt(p office.Period, through uint64) (uint64, error) {
 
 // Statement gives each the lines of a period, by time and then by name. The books must have reached through.
 func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, each func(*office.Line) error) (*office.Summary, error) {
+	return b.returns.steady(func() (*office.Summary, error) { return b.statement(ctx, p, through, each) })
+}
+
+func (b *Books) statement(ctx context.Context, p office.Period, through uint64, each func(*office.Line) error) (*office.Summary, error) {
 	asOf, err := closedAt(p, through)
 	if err != nil {
 		return nil, err
@@ -108,7 +112,7 @@ func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, 
 	if err != nil {
 		return nil, err
 	}
-	return b.Corrections(ctx, p, through, func(*office.Correction) error { return nil })
+	return b.corrections(ctx, p, through, func(*office.Correction) error { return nil })
 }
 
 // findClasses takes those that the sales or their sums have, so that neither can hide a class by itself.

@@ -2,11 +2,16 @@ package books
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	sqlitedriver "modernc.org/sqlite"
+	sqlitelib "modernc.org/sqlite/lib"
 )
 
 // ErrUnsound is in every error which shows that the tables are not what the office wrote. After one, the books answer nothing more.
@@ -38,6 +43,9 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 	defer watchdog.Stop()
 	v := &view{ctx: watched, dialect: b.dialect, progress: func() { watchdog.Reset(silence) }, ended: make(map[delivery]map[string]int64)}
 	err := v.run(db, db == b.writer, do)
+	if corrupt(err) {
+		err = v.damaged("%v", err)
+	}
 	switch {
 	case errors.Is(err, ErrUnsound):
 		b.fault.CompareAndSwap(nil, &err)
@@ -45,6 +53,17 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 		return fmt.Errorf("database: it has not answered for %v", silence)
 	}
 	return err
+}
+
+// corrupt reports whether a database has said that its own pages are damaged.
+func corrupt(err error) bool {
+	if failure, ok := errors.AsType[*sqlitedriver.Error](err); ok {
+		primary := failure.Code() & 0xff
+		return primary == sqlitelib.SQLITE_CORRUPT || primary == sqlitelib.SQLITE_NOTADB
+	}
+	const dataCorrupted, indexCorrupted = "XX001", "XX002"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code == dataCorrupted || failure.Code == indexCorrupted)
 }
 
 func (v *view) run(db *sql.DB, writes bool, do func(*view) error) (err error) {
@@ -124,7 +143,7 @@ func (v *view) query(query string, args, fields []any, each func()) error {
 	defer rows.Close()
 	for count := 1; rows.Next(); count++ {
 		if err := rows.Scan(fields...); err != nil {
-			return err
+			return cmp.Or(v.ctx.Err(), v.damaged("a column has a value of another type"))
 		}
 		each()
 		if count%1024 == 0 {
