@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/sealed/internal/base/monotonic"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
@@ -16,7 +17,7 @@ const (
 	feedBytesPerSecond = 64 << 10
 )
 
-func (g *gateway) stillFor() time.Duration { return time.Since(time.Unix(0, g.movedAt.Load())) }
+func (g *gateway) stillFor() time.Duration { return monotonic.Since(g.movedAt.Load()) }
 
 // feedDealers sends each sitting dealer the recent blocks from its own height on, while the ledger stands still.
 // A threshold of a new committee may all have missed the end of the old one, and have no other source.

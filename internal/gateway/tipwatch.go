@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/monotonic"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
 )
@@ -17,14 +18,14 @@ const (
 	unprovenFor = 10 * time.Second
 )
 
-// A tipWatch knows whether a quorum of dealers votes, which their links alone do not show. Its times are Unix nanoseconds.
+// A tipWatch knows whether a quorum of dealers votes, which their links alone do not show. Its times are monotonic.
 type tipWatch struct {
 	provenAt     atomic.Int64
 	failingSince atomic.Int64 // 0 if the last proof succeeded
 }
 
 func (w *tipWatch) note(err error) {
-	if now := time.Now().UnixNano(); err != nil {
+	if now := monotonic.Now(); err != nil {
 		w.failingSince.CompareAndSwap(0, now)
 	} else {
 		w.provenAt.Store(now)
@@ -35,13 +36,13 @@ func (w *tipWatch) note(err error) {
 // unproven reports whether members have long been unable to trade by name, which takes a proof of the tip.
 func (w *tipWatch) unproven() bool {
 	since := w.failingSince.Load()
-	return since != 0 && time.Since(time.Unix(0, since)) >= unprovenFor
+	return since != 0 && monotonic.Since(since) >= unprovenFor
 }
 
 // watchTip keeps the verdict fresh while no member asks, until ctx ends.
 func (g *gateway) watchTip(ctx context.Context) {
 	for follow.Sleep(ctx, time.Second) {
-		quiet := min(g.stillFor(), time.Since(time.Unix(0, g.tips.provenAt.Load()))) >= proofEvery
+		quiet := min(g.stillFor(), monotonic.Since(g.tips.provenAt.Load())) >= proofEvery
 		if g.ready.Load() && (quiet || g.tips.failingSince.Load() != 0) {
 			var challenge digest.Hash
 			rand.Read(challenge[:])
