@@ -90,8 +90,17 @@ func gaugeIs(p *Process, name string, want float64) (is bool) {
 	return is
 }
 
+// seed names the nodes in service to one that starts empty, since those of genesis may all be gone.
+func (o *operator) seed(p *Process) {
+	p.Seeds = nil
+	for _, other := range o.nodes {
+		p.Seeds = append(p.Seeds, other.Address)
+	}
+}
+
 func (o *operator) wipe(p *Process) {
 	p.Wipe()
+	o.seed(p)
 	o.restart(p)
 }
 
@@ -108,9 +117,7 @@ func (o *operator) replace(old *Process) {
 	}
 	heir, entry := o.Successor(old)
 	heir.Archives = old.Archives
-	for _, p := range o.nodes {
-		heir.Seeds = append(heir.Seeds, p.Address)
-	}
+	o.seed(heir)
 	o.decree(ledger.Decree{Act: ledger.ReplaceNode, Old: old.Key, Node: entry})
 	heir.Start()
 	o.require("the heir's columns", func() bool { return gaugeIs(heir, "sealed_node_stocked", 1) })
