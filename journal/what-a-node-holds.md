@@ -38,11 +38,19 @@ The old rule was to be ready unless a loss was noticed. Each find was a loss tha
 
 The verdict travels in the status's existing `owes` flag. A new field would have needed a new version of that message, and tools of earlier builds would have ignored it.
 
-A block can be sealed on prepares from before a loss. So a dealer with a debt, or with a signature at the undecided height, asks for that block, and is ready only once it holds that block's columns too.
+A block can be sealed on prepares from before a loss, and a first prepare leaves no record. So after every start a dealer asks for the block at which it may have voted, and is ready only once it holds that block's columns too.
+
+## Wrong guesses
+
+An independent tester, a model, broke the first version in three ways on real processes.
+
+- **Only a dealer with a debt or a lock waited for that block,** to spare an idle ledger an empty one at each start. The guess was that a height cannot stay undecided while dealers reach a quorum. It can: after a blackout in which only the proposer had locked, and with that one down, nobody knows that the height was begun. The proposer came back, and its lock ordered a batch that the others had since lost. The price of the cure is that no restarted dealer is ready while ordering is stopped.
+- **A gateway's 48 places for unordered batches seemed enough.** A partition of 8 s filled them with batches that were then lost, and a lone gateway saved nothing in the next minute. A full gateway now sends one more batch every 5 s. Once a later batch is ordered, those that were repeated in vain take no place.
+- **One failed search seemed reason enough to waive a written-off batch.** A cut of 5 s fails every search. It now takes answers from a quorum of seats.
 
 ## What is left
 
-- A dealer's first prepare at a height leaves no record. If it then loses just its pending batches, with no trace, it can be ready while that height is undecided. To lose a trade so, the height must stay undecided through over f such losses in turn, although each node reaches a quorum to catch up. An empty block after every start would close that. It was not built, since no restarted node would then be ready while ordering is stopped.
-- A gateway keeps at most 48 unordered batches. If that many are lost, it takes no trades until it gives them up, within two minutes, and members turn to other gateways.
+- A holder whose archive is down answers that it has no column. If every holder's is down while a wiped node searches, a healthy batch that was written off is waived until the next scrub.
+- Each time that a lost batch's shelving ends, its holders lose a turn. With 62 lost batches and one dealer of four paused, the tester saw 11 seconds of 60 in which nothing was saved.
 - Until a quorum runs this build, dealers of earlier ones vote without their columns.
 - Damage that nothing has read is still unknown ([96](bugs/96-every-copy-lost.md)).

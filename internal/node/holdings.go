@@ -63,15 +63,11 @@ func (bf *backfill) noteDebt() error {
 	if kept, err := bf.keptTip(); err == nil {
 		reached = max(reached, kept.Header.Height)
 	}
-	var err error
+	bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
 	if held < reached || bf.before.Unsure {
-		err = bf.mark.OweColumns()
+		return bf.mark.OweColumns()
 	}
-	bf.proof.votedAt = bf.before.Signed
-	if bf.mark.OwesColumns() {
-		bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
-	}
-	return err
+	return nil
 }
 
 // prove completes the node's proof once it can, and ends its debt. The proof reaches past the watermark,
@@ -177,7 +173,7 @@ func (bf *backfill) dueHeight(v *view) (height uint64) {
 }
 
 // awaitsColumns reports whether a dealer lacks a column that it must hold before it votes. A write-off
-// excuses a batch from that at once. The gap stays, and keeps the node from being stocked, until a search has failed.
+// excuses a batch from that at once. The gap stays, and keeps the node from being stocked, until the dealers have failed to supply it.
 func (bf *backfill) awaitsColumns(v *view) bool {
 	due := bf.dueHeight(v)
 	if due == 0 || bf.holdsUpTo(due) {

@@ -73,10 +73,17 @@ func (bf *backfill) waive(gap store.Gap, writtenOff ledger.Spans) bool {
 // A shortage is the error of a search that gathered too few columns.
 type shortage struct {
 	error
-	found int
+	found   int
+	unheard bool // fewer than a quorum of seats, with this node's, said what they have
 }
 
 func (s shortage) Unwrap() error { return s.error }
+
+// inconclusive reports whether a search may have failed only because its holders were out of reach.
+func inconclusive(err error) bool {
+	short, _ := errors.AsType[shortage](err)
+	return short.unheard
+}
 
 // noteFailure records a failed attempt at a gap, and tells the operator once it is stuck.
 func (bf *backfill) noteFailure(gap store.Gap, cause error) {

@@ -8,8 +8,8 @@
 
 **Cause.** A certificate is good for its whole epoch, and a vote needed only the manifests. So acks from before a loss still counted. A debt covered only ordered batches, and three of the four losses made no debt.
 
-**Fix.** A dealer proposes or prepares a block only if it durably holds its own column of each batch at that moment, and fetches one that it lacks (`internal/node/vouch.go`). If it cannot, it tells the others, who set the batch aside once over f have. A dealer that has lost history is ready only after the block that it may have prepared before. [What a node holds](../what-a-node-holds.md) has the other designs, and what is left.
+**Fix.** A dealer proposes or prepares a block only if it durably holds its own column of each batch at that moment, and fetches one that it lacks (`internal/node/vouch.go`). If it cannot, it tells the others, who set the batch aside once over f have. After any start, a dealer is ready only after the block that it may have prepared before. Lost batches do not fill their gateway's room for unordered ones. [What a node holds](../what-a-node-holds.md) has the other designs, and what is left.
 
-**Cost.** Where an acknowledger does not vote and another dealer has had no delivery, the block waits 40 ms, a fetch and a sync. A dealer with no column no longer proposes that batch. A lost batch's trades wait out their gateway's two minutes before they can be sent again. A loss on an idle ledger makes one empty block.
+**Cost.** Where an acknowledger does not vote and another dealer has had no delivery, the block waits 40 ms, a fetch and a sync. A dealer with no column no longer proposes that batch. A lost batch's trades wait out their gateway's two minutes before they can be sent again. Each start of a dealer on an idle ledger makes one empty block, and it is not ready while ordering is stopped.
 
-**Tests.** `TestABatchThatCannotBeRebuiltGetsNoReceiptAndBlocksNothing`, `TestADealerThatLostHistoryIsReadyOnlyAfterTheBlockThatItMayHavePrepared` and `TestTheRunbooksChoresLoseNoTradeWithAReceipt` fail at e4252846. `TestOnlyOverFSeatsSetABatchAsideAndForEverLonger` has the limiter. `TestAGatewayCannotTakeAnothersPlacesForCertificates` let a batch arrive as a bare manifest, and now delivers its column too. Its assertions are unchanged.
+**Tests.** `TestABatchThatCannotBeRebuiltGetsNoReceiptAndBlocksNothing`, `TestADealerIsReadyOnlyAfterTheBlockThatItMayHavePrepared` and `TestTheRunbooksChoresLoseNoTradeWithAReceipt` fail at e4252846. `TestOnlyOverFSeatsSetABatchAsideAndForEverLonger` and `TestManyLostBatchesDoNotStopTheirGateway` have the limiters. `TestAGatewayCannotTakeAnothersPlacesForCertificates` let a batch arrive as a bare manifest, and now delivers its column too. Its assertions are unchanged.

@@ -8,7 +8,7 @@
 
 **Cause.** A node whose vote waited for columns waived a written-off batch without asking anyone for it.
 
-**Fix.** The vote and the offer of keys pass over written-off batches at once. The gap stays, and the node is not ready, until one search has failed.
+**Fix.** The vote and the offer of keys pass over written-off batches at once. The gap stays, and the node is not ready, until a search has failed in which a quorum of seats answered.
 
 **Cost.** Each written-off batch costs a wiped node one search before it is ready.
 

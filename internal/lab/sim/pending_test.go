@@ -197,27 +197,25 @@ func TestNoNodeIsReadyWithoutAColumnThatItHeldBeforeItsStart(t *testing.T) {
 	})
 }
 
-// A block can be sealed on a vote from before the loss, so the loss is not made good until that height is decided.
-func TestADealerThatLostHistoryIsReadyOnlyAfterTheBlockThatItMayHavePrepared(t *testing.T) {
+// A block can be sealed on a vote from before a loss, and neither need leave a trace.
+func TestADealerIsReadyOnlyAfterTheBlockThatItMayHavePrepared(t *testing.T) {
 	withPendingBatches(t, Options{Seats: 4}, func(r *pendingRig) {
 		p := r.Nodes()[0]
-		backup := p.Backup()
-		for range 3 {
-			must(r.t, r.save(time.Minute))
-		}
+		must(r.t, r.save(time.Minute))
 		time.Sleep(time.Second)
 		r.noVotes.Store(true)
-		p.Restore(backup)
+		r.losePending(p)
 		p.Start()
 		r.require("its vote", func() bool { return p.Status().Voting })
 		if r.within(10*time.Second, func() bool { return isReady(p) }) {
-			r.t.Error("it is ready, and no block has been decided since its loss")
+			r.t.Error("it is ready, and no block has been decided since its start")
 		}
 		r.noVotes.Store(false)
 		r.restart(p) // with no trade to call for a block
 	})
 }
 
+// Each wiped dealer's first searches reach nobody.
 func TestWipesLoseNoHealthyTradeThatWasWrittenOff(t *testing.T) {
 	withPendingBatches(t, Options{Seats: 4}, func(r *pendingRig) {
 		if !r.submitLarge(time.Minute)() {
@@ -226,8 +224,37 @@ func TestWipesLoseNoHealthyTradeThatWasWrittenOff(t *testing.T) {
 		r.decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
 		for _, p := range r.Nodes() {
 			p.Wipe()
+			r.noRepairs.Store(true)
+			p.Start()
+			time.Sleep(15 * time.Second)
+			r.noRepairs.Store(false)
 			r.restart(p)
 		}
 		r.readAll()
+	})
+}
+
+// They fill the only gateway's room for unordered batches.
+func TestManyLostBatchesDoNotStopTheirGateway(t *testing.T) {
+	withPendingBatches(t, Options{Seats: 4}, func(r *pendingRig) {
+		r.uncertified.Store(true)
+		var outcomes []func() bool
+		for range 50 {
+			outcomes = append(outcomes, r.submitLarge(time.Second))
+			time.Sleep(400 * time.Millisecond)
+		}
+		for _, saved := range outcomes {
+			saved()
+		}
+		for _, p := range r.Nodes()[:3] {
+			r.losePending(p)
+			r.restart(p)
+		}
+		r.uncertified.Store(false)
+		must(r.t, r.save(15*time.Second))
+		time.Sleep(5 * time.Second)
+		for range 20 {
+			must(r.t, r.save(2*time.Second))
+		}
 	})
 }
