@@ -322,7 +322,7 @@ func (x *index) last(lower, upper []byte) (key []byte, err error) {
 // ingest durably adds sorted keys as one table, at a fraction of the cost of
 // setting them one by one.
 func (x *index) ingest(sorted iter.Seq2[[]byte, []byte]) error {
-	path := x.fs.PathJoin(x.dir, "incoming")
+	path := x.fs.PathJoin(x.dir, "incoming"+disk.DraftSuffix)
 	f, err := x.options.FS.Create(path, disk.Category)
 	if err != nil {
 		return x.check(err)
