@@ -42,15 +42,15 @@ A block can be sealed on prepares from before a loss, and a first prepare leaves
 
 ## Wrong guesses
 
-An independent tester, a model, broke the first version in three ways on real processes.
+An independent tester, a model, broke the first version in four ways on real processes.
 
 - **Only a dealer with a debt or a lock waited for that block,** to spare an idle ledger an empty one at each start. The guess was that a height cannot stay undecided while dealers reach a quorum. It can: after a blackout in which only the proposer had locked, and with that one down, nobody knows that the height was begun. The proposer came back, and its lock ordered a batch that the others had since lost. The price of the cure is that no restarted dealer is ready while ordering is stopped.
 - **A gateway's 48 places for unordered batches seemed enough.** A partition of 8 s filled them with batches that were then lost, and a lone gateway saved nothing in the next minute. A full gateway now sends one more batch every 5 s. Once a later batch is ordered, those that were repeated in vain take no place.
+- **Voters searched afresh each time that a lost batch came back.** Beside a paused dealer each search outlasted the turn, the waits grew to 2 s, and 11 to 14 seconds of 60 saved nothing. A voter now refuses at once what it has failed to get before, and searches again meanwhile. That left 3 such seconds, in one run.
 - **One failed search seemed reason enough to waive a written-off batch.** A cut of 5 s fails every search. It now takes answers from a quorum of seats.
 
 ## What is left
 
 - A holder whose archive is down answers that it has no column. If every holder's is down while a wiped node searches, a healthy batch that was written off is waived until the next scrub.
-- Each time that a lost batch's shelving ends, its holders lose a turn. With 62 lost batches and one dealer of four paused, the tester saw 11 seconds of 60 in which nothing was saved.
 - Until a quorum runs this build, dealers of earlier ones vote without their columns.
 - Damage that nothing has read is still unknown ([96](bugs/96-every-copy-lost.md)).

@@ -10,7 +10,6 @@ import (
 	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
-	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -19,7 +18,6 @@ import (
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
-	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/evidence"
@@ -153,7 +151,7 @@ type dealer struct {
 
 	anchors    anchorChecks
 	covers     covers
-	vouching   vouching
+	vouching   *vouching
 	early      earlyBallots
 	pace       consensus.Memory
 	evidence   evidence.Folder
@@ -205,7 +203,7 @@ func newNode(self sign.PublicKey) *node {
 	n.dealer = &dealer{
 		replica: r, sources: n.sources, rotation: n.rotation, server: n.server, follower: n.follower, accuser: n.accuser, backfill: n.backfill,
 		covers:     covers{searching: newRationedSlots(maxSearches, searchesPerGateway)},
-		vouching:   vouching{gathering: semaphore.NewWeighted(maxGathered), synced: recent.NewMap[batch.ID, struct{}](keptSynced)},
+		vouching:   newVouching(),
 		challenges: challenges.NewBatcher[*attestedTip](),
 		opening:    newSlots(openingSlots()),
 		storing:    newSlots(openingSlots()),

@@ -178,7 +178,7 @@ func (n *remnant) Call(_ context.Context, to peer.Addr, m peer.Method, request [
 	var reply []byte
 	switch {
 	case !holds:
-		return nil, code.Unavailable
+		return nil, errNotHeld
 	case m == remote.Block && wire.Unmarshal(request, &height) == nil:
 		reply = wire.Marshal(n.ledger.Blocks[height-1])
 	case m == remote.Manifest && wire.Unmarshal(request, &id) == nil:

@@ -37,6 +37,12 @@ type vouching struct {
 
 	mu     sync.Mutex
 	synced *recent.Map[batch.ID, struct{}] // the batches whose columns this run has made durable
+	missed *recent.Map[batch.ID, struct{}] // those that a search has failed to get
+}
+
+func newVouching() *vouching {
+	batches := recent.NewMap[batch.ID, struct{}]
+	return &vouching{gathering: semaphore.NewWeighted(maxGathered), synced: batches(keptSynced), missed: batches(keptSynced)}
 }
 
 // syncBatch makes a stored batch durable, and remembers that.
@@ -57,6 +63,14 @@ func (dl *dealer) vouches(id batch.ID) bool {
 	_, synced := dl.vouching.synced.Get(id)
 	dl.vouching.mu.Unlock()
 	return synced && dl.hasColumn(id)
+}
+
+// missedBefore reports whether the dealer lacks a column that it has already searched for in vain.
+func (dl *dealer) missedBefore(id batch.ID) bool {
+	dl.vouching.mu.Lock()
+	_, missed := dl.vouching.missed.Get(id)
+	dl.vouching.mu.Unlock()
+	return missed && !dl.hasColumn(id)
 }
 
 func (rp *replica) hasColumn(id batch.ID) bool {
@@ -81,6 +95,17 @@ func (t *term) vouchForAll(ctx context.Context, height uint64, proposer int, off
 		results = append(results, t.dealer.vouching.securing.DoChan(string(o.Certificate.Batch[:]), func() (any, error) {
 			return nil, t.secureColumn(height, proposer, o)
 		}))
+	}
+	// A search can take seconds beside a silent dealer, and a turn that timed out would lengthen every later wait.
+	var refusal error
+	for _, o := range offers {
+		if id := o.Certificate.Batch; t.dealer.missedBefore(id) {
+			t.reportLack(id)
+			refusal = code.Unavailable.Errorf("this dealer still lacks its column of batch %v", id)
+		}
+	}
+	if refusal != nil {
+		return refusal
 	}
 	for _, result := range results {
 		select {
@@ -119,6 +144,9 @@ func (t *term) secureColumn(height uint64, proposer int, o ledger.Offer) error {
 		case ordered():
 			return consensus.ErrMovedOn
 		default:
+			dl.vouching.mu.Lock()
+			dl.vouching.missed.Put(id, struct{}{}, 1)
+			dl.vouching.mu.Unlock()
 			t.reportLack(id)
 			return code.Unavailable.Errorf("this dealer cannot get its column of batch %v: %v", id, err)
 		}
