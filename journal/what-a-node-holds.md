@@ -54,3 +54,15 @@ An independent tester, a model, broke the first version in four ways on real pro
 - A holder whose archive is down answers that it has no column. If every holder's is down while a wiped node searches, a healthy batch that was written off is waived until the next scrub.
 - Until a quorum runs this build, dealers of earlier ones vote without their columns.
 - Damage that nothing has read is still unknown ([96](bugs/96-every-copy-lost.md)).
+
+## Suspected losses
+
+| Suspicion | Outcome |
+|---|---|
+| Shredding retired dealers once all listed nodes are ready and stocked loses trades | [272](bugs/272-ready-with-no-columns.md). The tester's case now stops sooner, since its `retire-node` is refused. `TestTheRunbooksChoresLoseNoTradeWithAReceipt` destroys replaced dealers once the new ones are ready and vote. |
+| A lost batch beside a dealer that withholds columns | Fixed with 270, and tested. A lying gateway can only keep the certificate longer, which no longer matters. |
+| With every dealer wiped, a pending trade waits out the gateway's two minutes | True, and no loss: it has no receipt. Left. |
+| A dealer saves its offer before it syncs its history | By reading, sound: offers no longer vouch for columns. Each committee's first vote checks and syncs them. |
+| A late winner that is reinstalled from its `spare` votes with no debt | It is no longer ready without its columns. That it votes without abstaining was not tried. |
+| `replace-node` can leave a pool only an heir with no columns | True, and needed for a stolen key. The heir is not stocked and offers no keys until it has rebuilt them. |
+| The key's volume and `history/index` have no reserve | Not tried. By reading, a full one stops the node and loses nothing. |
