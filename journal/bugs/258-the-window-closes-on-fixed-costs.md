@@ -38,4 +38,4 @@ CPU bound those runs, and larger batches were slower. The patch was not tried on
 
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 
-**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`.
+**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `make test-stalling-disk` shows it on real processes.

@@ -1,0 +1,17 @@
+# What the fixes since e4252846 cost
+
+**The problem.** Two of them lie on every trade's path. A dealer [votes only with its column in hand](what-a-node-holds.md), and it [wipes freed memory and its stacks](erasing-memory.md).
+
+**The method.** `peak` with its last phase cut to 25 s, as `sealed-lab run --nodes 64 --no-taps --scale 0.15`. That is 3,000 trades a second on 64 dealers. The commits took turns on a 32-core EPYC VM that ran nothing else. Every run saved all 91,745 trades, with no failed read or violation.
+
+| Pair | Commit | Dealers' CPU a trade, µs | Gateways' | Median, ms | Worst p99, ms | Core-seconds lost to the host |
+|---|---|---|---|---|---|---|
+| 1 | e4252846 | 5,164 | 564 | 278 | 705 | 5 |
+| 1 | 01a0116c | 5,161 | 546 | 313 | 772 | 32 |
+| 2 | e4252846 | 5,134 | 551 | 295 | 1,104 | 60 |
+| 2 | 01a0116c | 5,414 | 549 | 205 | 478 | 2 |
+| 3 | e4252846 | 5,476 | 546 | 184 | 362 | 1 |
+| 3 | 01a0116c | 5,787 | 561 | 159 | 272 | 0 |
+
+Dealers took 0, 5 and 6% more CPU, which is about the spread between runs of one commit. The waits follow the host more than the code. The later commit also has [the fixes up to daceb980](refused-work.md), so this does not say what each change costs.
+**20,000 trades a second takes many machines, and was not run.** The office's cost is in [proven-tables](proven-tables.md).
