@@ -35,7 +35,12 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [read-only-start](read-only-start.md) | Serving reads from a full disk, without forgetting a revocation or keeping a secret. |
 | [bit-flips](bit-flips.md) | Flipping a bit in each kind of file on real processes, and a check of that test that could not fail. |
 | [duplicate-index](duplicate-index.md) | Asking all history about every trade's ID within half a microsecond. |
+| [what-a-node-holds](what-a-node-holds.md) | Why a vote needs the column, and each start proves what the node holds. |
+| [proof-of-archives](proof-of-archives.md) | What proves that an archive holds a volume. |
+| [erasing-memory](erasing-memory.md) | How copies of secrets leave the heap and the stacks. |
+| [erasing-before-catching-up](erasing-before-catching-up.md) | The proof on which a node that lags erases. |
 | **Gateways** | |
+| [start-of-a-flood](start-of-a-flood.md) | The first seconds of an overload of CPU. |
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [cost-of-refusing](cost-of-refusing.md) | Where an overloaded gateway's CPU and link go, rations, and attacks on the design for overload. |
@@ -71,7 +76,12 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [one-trade](one-trade.md) | A controller's arithmetic: what each change gained, the losers, and the roofline. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
+| [confirmations-in-lists](confirmations-in-lists.md) | Cheaper reads after a handover, and why they are not in. |
+| [costs-of-4e1e733](costs-of-4e1e733.md) | That commit's workloads on the grid, its costs by role, and other systems. |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes since e4252846 cost the main job. |
 | **Checking and attacking** | |
+| [unsteady-tests](unsteady-tests.md) | Why five tests failed now and then. |
+| [refused-work](refused-work.md) | What was kept of the work that those failures held back. |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
 | [collector](collector.md) | How often a gateway collects garbage, and what memory it spends on that. |
 | [ci](ci.md) | Which tests can share a machine, and where the suite's time goes. |
@@ -116,6 +126,9 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
 | [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
+| [period-ends](period-ends.md) | Ending a period on the dealers' evidence. |
+| [proven-tables](proven-tables.md) | How the office proves its tables at each answer. |
+| [settlement-files](settlement-files.md) | Keeping a settlement's file whole, and of one ledger. |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
 | [restored-outboxes](restored-outboxes.md) | Saving once across a restoration, by a mark of the reference inside each trade's secret. |
