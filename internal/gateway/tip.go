@@ -60,6 +60,7 @@ func (g *gateway) askForBlock(timeMs uint64) {
 func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipProof, error) {
 	// Proofs go ahead of new calls, so while those wait for CPU each proof would serve only a few.
 	follow.Sleep(ctx, min(time.Duration(g.turnWait.Load())/4, batch.LongestBeat))
+	g.tips.proving.Add(1)
 	proof, err := follow.ProveTip(ctx, g.Network, g.verifier, root)
 	g.tips.note(err)
 	return proof, err

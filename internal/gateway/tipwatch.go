@@ -21,10 +21,15 @@ const (
 // A tipWatch knows whether a quorum of dealers votes, which their links alone do not show. Its times are monotonic.
 type tipWatch struct {
 	provenAt     atomic.Int64
+	endedAt      atomic.Int64 // of the last proof, whatever came of it
+	proving      atomic.Int32
 	failingSince atomic.Int64 // 0 if the last proof succeeded
 }
 
+// note ends a proof that was counted in proving.
 func (w *tipWatch) note(err error) {
+	defer w.proving.Add(-1)
+	w.endedAt.Store(monotonic.Now())
 	if now := monotonic.Now(); err != nil {
 		w.failingSince.CompareAndSwap(0, now)
 	} else {
@@ -43,7 +48,8 @@ func (w *tipWatch) unproven() bool {
 func (g *gateway) watchTip(ctx context.Context) {
 	for follow.Sleep(ctx, time.Second) {
 		quiet := min(g.stillFor(), monotonic.Since(g.tips.provenAt.Load())) >= proofEvery
-		if g.ready.Load() && (quiet || g.tips.failingSince.Load() != 0) {
+		rested := g.tips.proving.Load() == 0 && monotonic.Since(g.tips.endedAt.Load()) >= time.Second
+		if g.ready.Load() && rested && (quiet || g.tips.failingSince.Load() != 0) {
 			var challenge digest.Hash
 			rand.Read(challenge[:])
 			_, _, _ = g.challenges.Ask(ctx, challenge) // proveTip notes the result
