@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/store"
 )
 
@@ -28,6 +29,9 @@ const (
 )
 
 var errArchiveFails = code.Unavailable.After(time.Second, "that is in this node's archive, which does not supply it just now")
+
+// errArchiveLacks is for an archive that has answered. Only that is evidence that a written-off batch is gone.
+var errArchiveLacks = code.Unavailable.After(time.Second, "that is in this node's archive, which has no good copy just now")
 
 // A past reads history. Only one that came from lookFarBack reaches what the node has dropped.
 type past struct {
@@ -98,6 +102,9 @@ func fromArchive[T any](p past, read func() (T, error)) (none T, _ error) {
 	}
 	if !errors.Is(p.ctx.Err(), context.Canceled) {
 		p.metrics.coldAlarms.Do(func() { p.Log.Warn("could not read old history from the archive", "error", err) })
+	}
+	if p.ctx.Err() == nil && !errors.Is(err, cold.ErrUnreachable) {
+		return none, errArchiveLacks
 	}
 	return none, errArchiveFails
 }

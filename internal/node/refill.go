@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -11,9 +12,11 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/pacer"
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -176,12 +179,33 @@ func (h archiveHost) FetchColumns(ctx context.Context, id batch.ID, m *batch.Man
 	}
 	var found atomic.Pointer[[]batch.Column]
 	g := &gathering{backfill: h.backfill, id: id, manifest: m, seat: v.seat, deliver: func(columns []batch.Column) { found.Store(&columns) }}
-	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), g.ask)
+	var mu sync.Mutex
+	var heard quorum.Seats
+	heard.Add(v.seat)
+	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), func(ctx context.Context, from committee.Node, bytes int) (func() fetch.Outcome, error) {
+		check, err := g.ask(ctx, from, bytes)
+		if seat, sits := v.Committee.SeatOf(from.Key); sits && (err == nil || saysItLacks(err)) {
+			mu.Lock()
+			defer mu.Unlock()
+			heard.Add(seat)
+		}
+		return check, err
+	})
 	g.release()
 	if columns := found.Load(); columns != nil {
 		return *columns, nil
 	}
-	return nil, errors.Join(errors.New("the other seats have not supplied enough columns"), err)
+	mu.Lock()
+	defer mu.Unlock()
+	if heard.Len() >= m.Size().Quorum() {
+		return nil, errors.Join(archiver.ErrGone, err)
+	}
+	return nil, errors.Join(errors.New("too few seats have said what they have of it"), err)
+}
+
+// saysItLacks tells a node's word that it has no column from a failure to find out. Both have the same code.
+func saysItLacks(err error) bool {
+	return strings.HasSuffix(err.Error(), errNotHeld.Error()) || strings.HasSuffix(err.Error(), errArchiveLacks.Error())
 }
 
 func (h archiveHost) FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column {

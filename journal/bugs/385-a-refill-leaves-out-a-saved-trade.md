@@ -8,8 +8,8 @@
 
 **Cause.** `writtenOff` looked only at a batch's first entry, and took one that counts nothing for a write-off. The refill then forgave a failed fetch, and every later check forgave the gap. A bad sibling could have put such a file too.
 
-**Fix.** `savedBy` finds every position that any entry gave the batch, through the index of trade IDs, which a node has even after a snapshot. A batch may be left out only if all of those are written off, its epoch has ended, and the node has caught up, so that a failed search means something. What cannot be found out excuses nothing. Files that earlier builds wrote so now fail the scrub, and are made again.
+**Fix.** `savedBy` finds every position that any entry gave the batch, through the index of trade IDs, which a node has even after a snapshot. A batch may be left out only if all of those are written off, its epoch has ended, and a quorum of seats have said what they have of it. Having caught up was the first condition, and a short cut of the network passed that. What cannot be found out excuses nothing. Files that earlier builds wrote so now fail the scrub, and are made again.
 
-**Tests.** `TestARefillKeepsABatchThatALaterEntrySaved`, `TestTheScrubFindsAFileWithoutABatchThatALaterEntrySaved`.
+**Tests.** `TestARefillKeepsABatchThatALaterEntrySaved`, `TestASearchThatReachedNobodyWaivesNothing`, `TestTheScrubFindsAFileWithoutABatchThatALaterEntrySaved`.
 
 **Cost.** One look-up for each trade of a batch that is left out.

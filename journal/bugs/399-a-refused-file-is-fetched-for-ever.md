@@ -8,8 +8,10 @@
 
 **Cause.** Each attempt at a put fetched the file anew.
 
-**Fix.** The node keeps one refused file for each archive, and offers that. It fetches another only when the refusals have doubled, and at least every 16. A first version held to one file for 32 offers, and a tester's script showed that one refused name then stalled a whole refill.
+**Fix.** The node keeps one refused file for each archive, and offers that. Whenever the refusals have doubled it puts one byte under another name, and fetches another file only if that is taken.
+
+A first version held to one file for 32 offers, so one refused name stalled a whole refill. The second fetched another at each doubling, which took 4 to 6 searches, and its commit raised the test's limit from 2 to 10 without saying so. A tester, a model, rejected that. The limit is 2 again.
 
 **Tests.** `TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain`, `TestOneNameThatIsRefusedHoldsUpNoOtherFile`.
 
-**Cost.** One file stays in memory meanwhile.
+**Cost.** One file stays in memory meanwhile. An archive that refuses only some files gains a few versions of one byte.

@@ -8,9 +8,9 @@
 
 **Cause.** No write-off excused an owed volume, ordered or not, and nothing named its positions.
 
-**Fix.** The log names the positions of lost volumes once a search has failed. A volume that a write-off covers then ends the debt, and one that is yet to be ordered frees the vote. Over f wiped dealers also abstain for their lost signing records, so that case needs the runbook's `vote-anyway-at-N` too.
+**Fix.** The log names a lost volume's positions once a search for it has failed. At first it named all that the archive lacked, healthy ones too. A volume that a write-off covers then ends the debt, and one that is yet to be ordered frees the vote. Over f wiped dealers also abstain for their lost signing records, so that case needs the runbook's `vote-anyway-at-N` too.
 
-**Tests.** `TestAWriteOffEndsTheDebtOfAVolumeThatNobodyHas`.
+**Tests.** `TestAWriteOffEndsTheDebtOfAVolumeThatNobodyHas`, `TestTheLogNamesOnlyAVolumeThatWasSoughtInVain`.
 
 **Cost.** None.
 

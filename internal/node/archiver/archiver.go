@@ -82,13 +82,16 @@ type Host interface {
 	// FetchBlocks returns at least one and at most count blocks that have passed a check, and any of their manifests, if those are wanted.
 	FetchBlocks(ctx context.Context, first uint64, count int, manifests bool, check func([]ledger.Block) error) (*remote.BlocksReply, error)
 	FetchManifest(ctx context.Context, epoch uint64, c *batch.Certificate) (*batch.Manifest, error)
-	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild.
+	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild. It may fail with ErrGone.
 	FetchColumns(ctx context.Context, id batch.ID, m *batch.Manifest) ([]batch.Column, error)
 	// FetchBundles is FetchColumns for many batches, in few requests. It leaves out any that takes a search of its own.
 	FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column
 	// CountHolders returns how many seats' dealers can show their column of a batch, or false if this node is not to ask.
 	CountHolders(ctx context.Context, id batch.ID, m *batch.Manifest) (seats int, asked bool)
 }
+
+// ErrGone means that a quorum of seats have said what they have of a batch, and that it is not enough.
+var ErrGone = errors.New("the seats have too few of its columns")
 
 // Config is what an Archiver needs.
 type Config struct {

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -160,7 +161,7 @@ func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, err
 		return columns, nil
 	}
 	saved, unknown := a.savedBy(s.loop.ctx, id, m)
-	if unknown == nil && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
+	if unknown == nil && errors.Is(err, ErrGone) && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
 		return nil, volume.ErrWaived
 	}
 	return nil, fmt.Errorf("batch %v of block %d, with the positions %v: %w", id, height, saved, err)

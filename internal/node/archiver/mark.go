@@ -52,7 +52,7 @@ func (a *Archiver) recall(site *cold.Site) *stock {
 	if r.Volumes == 0 && len(a.Reader.Sites) == 1 { // the survey still opens every file
 		r = readBack(a.mark, a.Reader, "", seat)
 	}
-	s := &stock{site: site, flaws: make(map[cold.File]flaw), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}
+	s := &stock{site: site, flaws: make(map[cold.File]flaw), sought: make(map[uint64]bool), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}
 	s.vouched = s.marked >= a.droppedBefore
 	for _, number := range r.Doubted {
 		for _, f := range filesAt(site, number, a.mark.Seat) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
 )
@@ -29,12 +28,12 @@ type pause struct {
 	until  time.Time
 
 	// A file that the archive has refused is kept, and offered before any other is fetched at the other seats' cost.
-	// Only its name may be at fault, so another has a turn whenever the refusals have doubled.
+	// Only its name may be at fault. So whenever the refusals have doubled, another has a turn if the archive takes one byte.
 	refused  *fileState
 	refusals uint
 }
 
-// maxOffers bounds how often one file is offered before another has its turn.
+// maxOffers bounds the refusals between two such trials.
 const maxOffers = 16
 
 func (a *Archiver) mendVolumes(ctx context.Context) {
@@ -146,7 +145,7 @@ func (m *mender) mend(f *fileState) error {
 	case f.failures > failures:
 		m.pauseAfter(f)
 		_, unsupplied := errors.AsType[sourceError](err)
-		m.noteSearch(f.Site, unsupplied && m.Host.CaughtUp())
+		m.noteSearch(f.File, unsupplied && m.Host.CaughtUp())
 	case f.puts > puts:
 		delete(m.pauses, f.Site)
 		err = m.look(m.loop, f, true, 0)
@@ -181,9 +180,9 @@ func (m *mender) pauseAfter(f *fileState) {
 	}
 	if f.made != nil {
 		p.refusals++
-	}
-	if bits.OnesCount(p.refusals) == 1 || p.refusals%maxOffers == 0 {
-		f.made = nil
+		if (bits.OnesCount(p.refusals) == 1 || p.refusals%maxOffers == 0) && f.Site.TakesPuts(m.loop.ctx) {
+			f.made = nil
+		}
 	}
 	p.length = min(max(2*p.length, m.poll()), m.Wait)
 	if p.until, p.refused = time.Now().Add(p.length), nil; f.made != nil {
@@ -192,21 +191,18 @@ func (m *mender) pauseAfter(f *fileState) {
 	m.pauses[f.Site] = p
 }
 
-// noteSearch records whether the other seats have failed to supply a file, and if so tells the operator which trades are at stake.
-func (m *mender) noteSearch(site *cold.Site, failed bool) {
-	var spans []ledger.Span
-	m.change(site, func(s *stock) {
-		if s.stranded = failed; !failed {
-			return
-		}
-		for f, found := range s.flaws {
-			if found == lost && !m.givenUp(s, f.Volume, m.Host.State().WrittenOff) {
-				spans = append(spans, m.positions(f.Volume)...)
-			}
+// noteSearch records whether the other seats have failed to supply a file, and if so tells the operator which trades
+// are at stake. It names no volume that has not been sought, since the operator may write off what it names.
+func (m *mender) noteSearch(f cold.File, failed bool) {
+	var tell bool
+	m.change(f.Site, func(s *stock) {
+		if s.stranded = failed; failed {
+			s.sought[f.Volume] = true
+			tell = s.unsafe == nil && !m.givenUp(s, f.Volume, m.Host.State().WrittenOff)
 		}
 	})
-	if len(spans) > 0 && m.loop.ctx.Err() == nil {
+	if tell && m.loop.ctx.Err() == nil {
 		m.Log.Warn("the other nodes cannot supply a volume that an archive has lost; see the runbook's section \"Archive\"",
-			"archive", site.String(), "positions_of_lost_volumes", ledger.Spans{}.With(spans...).Joined(ledger.MaxSpans).String())
+			"archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String(), "positions_of_lost_volumes", m.positions(f.Volume).String())
 	}
 }

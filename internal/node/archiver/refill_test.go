@@ -136,7 +136,7 @@ func TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain(t *testing.T) {
 		b.set(full)
 		b.with(func() { clear(b.copies) })
 		time.Sleep(20 * DefaultWait)
-		if searches := r.searches.Load(); searches > 10 {
+		if searches := r.searches.Load(); searches > 2 {
 			t.Errorf("%d searches for files that had nowhere to go", searches)
 		}
 		b.set("")

@@ -203,7 +203,7 @@ func (m *member) FetchColumns(_ context.Context, id batch.ID, _ *batch.Manifest)
 		return nil, err
 	}
 	if withheld := m.rig.withheld.Load(); withheld != nil && *withheld == id {
-		return nil, errPeersAway
+		return nil, ErrGone
 	}
 	return []batch.Column{m.rig.Column(id, m.seat)}, nil
 }

@@ -42,10 +42,11 @@ type stock struct {
 	surveyed  bool   // a survey has ended in this run
 	stale     bool   // something has happened since that calls for another
 
-	away     error // why the last look at the archive failed
-	unsafe   error // why it cannot be relied on, although it answers
-	stranded bool  // the other seats could not supply the last file that was sought
-	lying    bool  // the last file that was put came back false
+	away     error           // why the last look at the archive failed
+	unsafe   error           // why it cannot be relied on, although it answers
+	stranded bool            // the other seats could not supply the last file that was sought
+	sought   map[uint64]bool // the volumes of which that has been so
+	lying    bool            // the last file that was put came back false
 }
 
 // unknown returns why the archive's flaws may not be all that is wrong with it, or nil.
@@ -144,7 +145,8 @@ func (a *Archiver) lack(among []*stock, grave flaw, writtenOff ledger.Spans) err
 	best := slices.MinFunc(among, func(x, y *stock) int { return len(x.flaws) - len(y.flaws) })
 	for f := range best.flaws {
 		held := slices.ContainsFunc(among, func(s *stock) bool {
-			return s.flaws[cold.File{Site: s.site, Volume: f.Volume, Kind: f.Kind}] < grave || a.givenUp(s, f.Volume, writtenOff)
+			return s.flaws[cold.File{Site: s.site, Volume: f.Volume, Kind: f.Kind}] < grave ||
+				a.givenUp(s, f.Volume, writtenOff) && (grave > fresh || s.sought[f.Volume]) // a vote waits for one search, and readiness for each
 		})
 		switch {
 		case held, grave == lost && f.Kind == volume.Seals: // a trade is rebuilt without its seal
@@ -221,6 +223,7 @@ func (a *Archiver) noteLoss(f cold.File) {
 func (s *stock) note(f cold.File, found flaw) {
 	if found == lost && s.flaws[f] != lost {
 		s.stranded = false
+		delete(s.sought, f.Volume)
 	}
 	if s.flaws[f] = found; found == 0 {
 		delete(s.flaws, f)

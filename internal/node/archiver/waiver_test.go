@@ -1,7 +1,10 @@
 package archiver
 
 import (
+	"log/slog"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,5 +109,41 @@ func TestAWrittenOffBatchThatReturnsIsCopiedAgain(t *testing.T) {
 		r.withheld.Store(withheld) // its holders have gone again
 		time.Sleep(settle)
 		m.wantWhole()
+	})
+}
+
+func TestASearchThatReachedNobodyWaivesNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		m.stop()
+		r.state.WrittenOff = m.positions(0)
+		r.peersAway.Store(true)
+		delete(b.copies, m.catalogue.At(0).Name(r.Genesis.ID(), 0))
+		m = m.restart(b)
+		time.Sleep(settle)
+		r.peersAway.Store(false)
+		time.Sleep(settle)
+		m.wantWhole()
+	})
+}
+
+func TestTheLogNamesOnlyAVolumeThatWasSoughtInVain(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		m.stop()
+		m.loseFirstBatch(b)
+		clear(b.copies)
+		var log strings.Builder
+		m = r.open(m.fsys, 0, b)
+		m.Log = slog.New(slog.NewTextHandler(&log, nil))
+		m.run()
+		time.Sleep(settle)
+		m.stop()
+		named := slices.Compact(regexp.MustCompile(`positions_of_lost_volumes=.*`).FindAllString(log.String(), -1))
+		if want := "positions_of_lost_volumes=" + m.positions(0).String(); !slices.Equal(named, []string{want}) {
+			t.Errorf("the log has %q, and not only %s", named, want)
+		}
 	})
 }

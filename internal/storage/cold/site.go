@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,15 @@ func (s *Site) CheckKeeps(ctx context.Context) error {
 		return s.request(ctx, requestTimeout, keeper.CheckKeeps)
 	}
 	return nil
+}
+
+// TakesPuts reports whether the archive takes one byte, under a name that nothing reads.
+func (s *Site) TakesPuts(ctx context.Context) bool {
+	err := s.request(ctx, requestTimeout, func(ctx context.Context) error {
+		_, err := s.Put(ctx, volume.Prefix(s.ledger)+"trial", strings.NewReader("\n"), 1)
+		return err
+	})
+	return err == nil
 }
 
 // Copies lists those of a volume's file that may be true. The largest come first, and
