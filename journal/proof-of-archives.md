@@ -59,6 +59,17 @@ A tester, a model, then attacked the design on real processes, and found six fau
 | A refill of a bare mount point filled the data's disk, which is what bug 225 had left | A folder without its label leaves a quarter of its disk free, or 16 GiB | `TestABareMountPointDoesNotFillTheDiskBeneath` |
 | A restart cut a move's wait short | A file that the mark doubts waits again, and so does any that is new to the node during a move. The first alone passed its test, and not the tester's script, since the mark can lag | `TestARestartDoesNotCutAMovesWaitShort` |
 
+## Other suspicions
+
+| Suspicion | Outcome |
+|---|---|
+| A bucket that loses its latest writes, or is full or read-only | Played on real processes, with folders. Fixed as bugs 388, 389 and 399 |
+| A second loss during a survey starts no other | Fixed, by reading |
+| A put has no checksum | Its harm is fixed as bug 388. The cut-off copy stays |
+| A lifecycle rule removes old versions | Not run. It would show as a loss |
+| A node with no index waits 30 s for a hung first archive before it asks the second | Left. Its metrics now show the wait |
+| Saving nearly stopped for 20 s while every archive refilled | Not traced. It was seen once, with 64 dealers |
+
 ## What is left
 
 - e4252846 cannot read the new mark. After going back to it a node offers no keys until it has read its archive, so go back only while that is up.

@@ -138,9 +138,12 @@ func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remot
 	}
 	defer release()
 	var reply remote.ColumnList
-	bytes := 0
+	bytes, refusal := 0, errNotHeld
 	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes && (bytes == 0 || !p.late()); i++ {
-		columns := p.columnsFor(from.Key, (*ids)[i])
+		columns, err := p.columnsFor(from.Key, (*ids)[i])
+		if err == errArchiveFails { // the caller may give up a written-off batch that is not held
+			refusal = err
+		}
 		for _, column := range columns {
 			bytes += len(column.Pieces)
 		}
@@ -150,19 +153,19 @@ func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remot
 		reply = append(reply, columns...)
 	}
 	if bytes == 0 {
-		return nil, errNotHeld
+		return nil, refusal
 	}
 	return wire.Marshal(&reply), nil
 }
 
 // columnsFor returns what this node can give another of a batch, if anything.
-func (p past) columnsFor(to sign.PublicKey, id batch.ID) []batch.Column {
+func (p past) columnsFor(to sign.PublicKey, id batch.ID) ([]batch.Column, error) {
 	columns, err := p.columns(id)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	if supplied := p.supply(to, id, columns); supplied != nil {
-		return supplied
+		return supplied, nil
 	}
-	return columns
+	return columns, nil
 }

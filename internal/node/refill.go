@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -184,7 +183,7 @@ func (h archiveHost) FetchColumns(ctx context.Context, id batch.ID, m *batch.Man
 	heard.Add(v.seat)
 	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), func(ctx context.Context, from committee.Node, bytes int) (func() fetch.Outcome, error) {
 		check, err := g.ask(ctx, from, bytes)
-		if seat, sits := v.Committee.SeatOf(from.Key); sits && (err == nil || saysItLacks(err)) {
+		if seat, sits := v.Committee.SeatOf(from.Key); sits && (err == nil || err.Error() == errNotHeld.Error()) {
 			mu.Lock()
 			defer mu.Unlock()
 			heard.Add(seat)
@@ -201,11 +200,6 @@ func (h archiveHost) FetchColumns(ctx context.Context, id batch.ID, m *batch.Man
 		return nil, errors.Join(archiver.ErrGone, err)
 	}
 	return nil, errors.Join(errors.New("too few seats have said what they have of it"), err)
-}
-
-// saysItLacks tells a node's word that it has no column from a failure to find out. Both have the same code.
-func saysItLacks(err error) bool {
-	return strings.HasSuffix(err.Error(), errNotHeld.Error()) || strings.HasSuffix(err.Error(), errArchiveLacks.Error())
 }
 
 func (h archiveHost) FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column {

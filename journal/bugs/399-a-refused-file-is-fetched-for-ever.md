@@ -12,6 +12,6 @@
 
 A first version held to one file for 32 offers, so one refused name stalled a whole refill. The second fetched another at each doubling, which took 4 to 6 searches, and its commit raised the test's limit from 2 to 10 without saying so. A tester, a model, rejected that. The limit is 2 again.
 
-**Tests.** `TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain`, `TestOneNameThatIsRefusedHoldsUpNoOtherFile`.
+**Tests.** `TestAFileThatAnArchiveRefusesIsNotFetchedAgainAndAgain`, `TestAFileThatIsRefusedAfterARestartIsFetchedOnce`, `TestOneNameThatIsRefusedHoldsUpNoOtherFile`.
 
 **Cost.** One file stays in memory meanwhile. An archive that refuses only some files gains a few versions of one byte.

@@ -170,3 +170,19 @@ func TestOneNameThatIsRefusedHoldsUpNoOtherFile(t *testing.T) {
 		}
 	})
 }
+
+// After a restart no cache has the parts of the file.
+func TestAFileThatIsRefusedAfterARestartIsFetchedOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		m.stop()
+		b.set(full)
+		clear(b.copies)
+		m.restart(b)
+		time.Sleep(20 * DefaultWait)
+		if searches := r.searches.Load(); searches != 1 {
+			t.Errorf("%d searches for files that had nowhere to go", searches)
+		}
+	})
+}

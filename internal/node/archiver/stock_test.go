@@ -352,7 +352,7 @@ func TestSiblingsThatScrubOnDifferentDaysReadEveryFile(t *testing.T) {
 			for f := range maps.Keys(m.stocks[0].flaws) {
 				found[[2]int{int(f.Volume), int(f.Kind)}] = true
 			}
-			time.Sleep(time.Duration(i%2*3+i/4) * 24 * time.Hour)
+			time.Sleep(3 * 24 * time.Hour) // so that all have their turn at the same files
 		}
 		if want := droppable * 5; len(found) != want {
 			t.Errorf("one pass of each found %d of %d files", len(found), want)
