@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/pacer"
-	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/net/remote"
@@ -178,24 +177,12 @@ func (h archiveHost) FetchColumns(ctx context.Context, id batch.ID, m *batch.Man
 	}
 	var found atomic.Pointer[[]batch.Column]
 	g := &gathering{backfill: h.backfill, id: id, manifest: m, seat: v.seat, deliver: func(columns []batch.Column) { found.Store(&columns) }}
-	var mu sync.Mutex
-	var heard quorum.Seats
+	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), g.ask)
+	_, heard := g.release()
 	heard.Add(v.seat)
-	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), func(ctx context.Context, from committee.Node, bytes int) (func() fetch.Outcome, error) {
-		check, err := g.ask(ctx, from, bytes)
-		if seat, sits := v.Committee.SeatOf(from.Key); sits && (err == nil || err.Error() == errNotHeld.Error()) {
-			mu.Lock()
-			defer mu.Unlock()
-			heard.Add(seat)
-		}
-		return check, err
-	})
-	g.release()
 	if columns := found.Load(); columns != nil {
 		return *columns, nil
 	}
-	mu.Lock()
-	defer mu.Unlock()
 	if heard.Len() >= m.Size().Quorum() {
 		return nil, errors.Join(archiver.ErrGone, err)
 	}
