@@ -70,8 +70,12 @@ func (c meteredConn) Write(p []byte) (int, error) {
 
 // runOffice starts a real office.
 func (g *grid) runOffice() (_ office.Contact, sent *atomic.Int64) {
+	return g.runOfficeOn(filepath.Join(g.t.TempDir(), "books.db"))
+}
+
+func (g *grid) runOfficeOn(database string) (_ office.Contact, sent *atomic.Int64) {
 	ctx := g.t.Context()
-	b, err := books.Open(ctx, filepath.Join(g.t.TempDir(), "books.db"), g.Genesis.ID())
+	b, err := books.Open(ctx, database, g.Genesis.ID())
 	g.must(err)
 	raw, err := net.Listen("tcp", "127.0.0.1:0")
 	g.must(err)

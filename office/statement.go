@@ -86,6 +86,7 @@ type Summary struct {
 	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period's deals
 
 	LostSince     uint64 `json:"lost_since,omitzero"`      // trades after AsOf that are written off; with any, the corrections may be short
+	Recovered     uint64 `json:"recovered,omitzero"`       // trades up to a given AsOf that were written off then, and count now
 	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
 }
 
@@ -102,7 +103,7 @@ type Correction struct {
 
 // Statement gives each its lines, by time and then by name. They are whole only if it returns
 // no error. If more trades are lost than are accounted for, that is client.ErrWrittenOff, which
-// comes with the Summary. The sums are the office's word: see docs/billing.md.
+// comes with the Summary. So it is if a closed period has gained trades that were accounted for. The sums are the office's word: see docs/billing.md.
 func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error) (*Summary, error) {
 	summary, err := callPeriod[Summary](ctx, c, officeapi.StatementPath, p, func(l *Line) error {
 		if err := checkNames(l.Member); err != nil {
@@ -114,11 +115,15 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 	if err == nil && summary.Lost > p.AccountedFor {
 		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists", summary.Lost)
 	}
+	if err == nil && summary.Recovered > 0 && p.AccountedFor > summary.Lost {
+		err = client.ErrWrittenOff.Errorf("this is not the statement that was closed: it includes %d trades that were written off then, and that you have accounted for by other means", summary.Recovered)
+	}
 	return summary, err
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
-// If a later trade is written off, the error is client.ErrWrittenOff, unless all of the ledger's write-offs are accounted for.
+// If a later trade is written off, or an earlier one is recovered, the error is client.ErrWrittenOff, unless
+// those and all other write-offs are accounted for.
 func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
 	_, err := c.Review(ctx, p, each)
 	return err
@@ -132,8 +137,12 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 		}
 		return each(change)
 	})
-	if err == nil && summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor {
+	switch {
+	case err != nil || summary.Lost+summary.LostSince+summary.Recovered <= p.AccountedFor:
+	case summary.LostSince > 0:
 		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists", summary.LostSince, summary.AsOf)
+	case summary.Recovered > 0:
+		err = client.ErrWrittenOff.Errorf("these corrections lack %d trades that were written off at position %d, and have been recovered since", summary.Recovered, summary.AsOf)
 	}
 	return summary, err
 }

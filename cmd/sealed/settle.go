@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"sync"
 	"time"
@@ -127,19 +128,30 @@ func (c *settleCommand) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return c.write(ctx, member, w, c.selection())
+			return c.write(ctx, member, w, c.selection(), nil)
 		}
 		f, err := settle.Open(c.Out, c.Format, origin, c.From)
 		if err != nil {
 			return err
 		}
-		if err = c.belongs(ctx, member, f.Last); err == nil {
-			rest := c.selection()
-			rest.Last, rest.Skipped = f.Last.Position, f.Skipped
-			err = c.write(ctx, member, f.Writer, rest)
-		}
-		return errors.Join(err, f.Close())
+		return errors.Join(c.resume(ctx, member, f), f.Close())
 	})
+}
+
+// resume holds a file against the ledger, and then adds to it.
+func (c *settleCommand) resume(ctx context.Context, member *client.Member, f *settle.File) error {
+	if err := c.belongs(ctx, member, f.Last); err != nil {
+		return err
+	}
+	err := f.CheckLost(func(lost client.Span) iter.Seq2[*client.Trade, error] {
+		return member.SettleRange(ctx, client.Range{From: lost.First, To: lost.Last, Follow: c.Follow})
+	})
+	if err != nil {
+		return err
+	}
+	rest := c.selection()
+	rest.Last, rest.Skipped = f.Last.Position, f.Skipped
+	return c.write(ctx, member, f.Writer, rest, f.Lost)
 }
 
 func (c *settleCommand) selection() client.Range {
@@ -171,14 +183,14 @@ func (c *settleCommand) belongs(ctx context.Context, member *client.Member, last
 	return err
 }
 
-func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, r client.Range) error {
+// write adds a range to an output that has some trades as written off already.
+func (c *settleCommand) write(ctx context.Context, member *client.Member, w *settle.Writer, r client.Range, lost ledger.Spans) error {
 	from := max(r.From, r.Last+1)
 	var bar *cli.Progress
 	if c.Out != "" || !cli.IsTerminal(os.Stdout) { // or it would be drawn among the trades
 		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
 	}
 	defer bar.Close()
-	var lost ledger.Spans
 	defer func() {
 		if len(lost) > 0 {
 			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)

@@ -105,12 +105,13 @@ func (c *statementCommand) report(s *office.Summary) {
 			fmt.Fprintf(os.Stderr, format+"\n", args...)
 		}
 	}
-	totals, lost := !c.Corrections, s.Lost+s.LostSince
+	totals, lost := !c.Corrections, s.Lost+s.LostSince+s.Recovered
 	say(totals, "As of position %d. Trades refused up to there: %d.", s.AsOf, s.Refused)
 	say(totals && s.Corrections > 0, "Corrections since then: %d. --corrections lists them.", s.Corrections)
 	say(s.OneSidedSince > 0, "Energy trades for this period since position %d: %d. They are no deals, and change the one_sided columns of a statement without --as-of.", s.AsOf, s.OneSidedSince)
 	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
 	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
+	say(s.Recovered > 0, "Trades recovered since position %d: %d. A statement as of there now includes them, and takes --lost %d. Corrections leave them out, and take --lost %d.", s.AsOf, s.Recovered, s.Lost, lost)
 	say(c.Lost > lost, "--lost is %d, but the trades written off are %d. One that has been recovered counts like any other, so do not bill it by hand too.", c.Lost, lost)
 }
 

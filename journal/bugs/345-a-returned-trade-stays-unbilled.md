@@ -12,6 +12,6 @@
 
 A tester then showed that this had made a new wrong bill: a trade that returned during a slow statement was in neither its lines nor its count of lost trades. Such an answer now fails (`TestAStatementBesideAReturnFails`).
 
-**Cost.** While trades are written off, a statement may wait 3 s more. A statement `--as-of` a later position gains the trade, and says so if `--lost` is then too high.
+**Cost.** While trades are written off, a statement may wait 3 s more. A statement `--as-of` a later position gains the trade ([353](353-a-return-changes-what-was-closed.md)).
 
 **Test.** `TestTradesThatReturnLeaveTheTablesOfALedgerThatLostNone`.

@@ -29,7 +29,16 @@ func (b *Books) corrections(ctx context.Context, p office.Period, through uint64
 		return nil, err
 	}
 	r := &review{span{p.From.Unix(), p.To.Unix()}, p.Member, int64(asOf), int64(through), office.Summary{AsOf: asOf}}
-	if err := b.read(ctx, func(v *view) error { return v.leftOut(r.countLeftOut) }); err != nil {
+	err = b.read(ctx, func(v *view) (err error) {
+		if p.AsOf > 0 {
+			r.summary.Recovered, err = v.returnedSince(r.asOf)
+		}
+		if err != nil {
+			return err
+		}
+		return v.leftOut(r.countLeftOut)
+	})
+	if err != nil {
 		return nil, err
 	}
 	for first, last := range stretches(asOf, through, runBits) {

@@ -2,6 +2,7 @@ package books
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -50,10 +51,14 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		return b.probe(ctx)
 	}
 	waits := func() []stall.Wait {
-		if b := opened.Load(); b != nil && b.answering() {
-			return nil
+		switch b := opened.Load(); {
+		case b == nil || !b.answering():
+			return []stall.Wait{{For: "database", Detail: "it does not answer, is being migrated, or another session holds the office's lock"}}
+		case b.Position() < b.unchecked:
+			next := b.Position() + 1
+			return []stall.Wait{{For: "trade", Item: next, Detail: fmt.Sprintf("the office answers once it has read the ledger again, and trade %d may be in an archive that is down", next)}}
 		}
-		return []stall.Wait{{For: "database", Detail: "it does not answer, is being migrated, or another session holds the office's lock"}}
+		return nil
 	}
 	return daemon.RunService(ctx, o, c.Monitor, caughtUp, func(log *slog.Logger, metrics *prometheus.Registry) error {
 		var watching sync.WaitGroup

@@ -48,7 +48,8 @@
 //
 // A trade that cannot be rebuilt stops the run, unless a sealed block proves that the authority has written it off.
 // It then gets a line of the kind written_off, with only its position, ID and time, and the run goes on and lists
-// those positions on standard error at its end. In the SDK such a trade has WrittenOff set.
+// those positions on standard error at its end. In the SDK such a trade has WrittenOff set. Every later run with
+// --out lists them too, and fails with written_off if one has been recovered since.
 //
 // --from and --to give the first and the last position to print. --since and --until go by the time of a trade's
 // block, and --until is left out. Without --follow, an end that the ledger has not reached is an error. With it,

@@ -21,6 +21,8 @@ type File struct {
 
 	// Skipped is the positions before Last that it lacks, in order. Those of other shards may be among them.
 	Skipped []client.Span
+	// Lost is the positions that it has as written off, from the one that it was opened for.
+	Lost []client.Span
 
 	file   *os.File
 	stored *text  // what it held when opened
@@ -94,6 +96,9 @@ func (f *File) check() error {
 			f.Skipped = append(f.Skipped, client.Span{First: before + 1, Last: m.Position - 1})
 		}
 		before = t.head.Position
+		if t.head.Lost && before >= f.from {
+			f.noteLost(before)
+		}
 	}
 	if err != nil {
 		return err
@@ -103,6 +108,13 @@ func (f *File) check() error {
 		return fmt.Errorf("its line for position %d is not whole, and a run from %d would not write it again; repeat the run that was cut short first", position, f.from)
 	}
 	return nil
+}
+
+func (f *File) noteLost(position uint64) {
+	if n := len(f.Lost); n == 0 || f.Lost[n-1].Last != position-1 {
+		f.Lost = append(f.Lost, client.Span{First: position})
+	}
+	f.Lost[len(f.Lost)-1].Last = position
 }
 
 // An appender is a File as its Writer's output.

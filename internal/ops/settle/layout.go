@@ -81,6 +81,7 @@ type mark struct {
 	ID       client.ID
 	Time     time.Time
 	Count    uint64
+	Lost     bool // it is of a trade that was written off
 	Origin
 
 	start, end int64 // offsets in the file
@@ -104,8 +105,9 @@ func (f Format) parse(line []byte, start int64) (m mark, ok bool) {
 	m.start, m.end, m.trade = start, start+int64(len(line)), len(fields)
 	position, rest, _ := bytes.Cut(fields, []byte(","))
 	id, rest, _ := bytes.Cut(rest, []byte(","))
-	saved, _, _ := bytes.Cut(rest, []byte(","))
-	m.Time, _ = time.Parse(time.RFC3339Nano, string(f.valueOf(saved))) // only a merge looks at it
+	saved, rest, _ := bytes.Cut(rest, []byte(","))
+	m.Lost = bytes.HasPrefix(rest, []byte(`"kind":"written_off"`)) || bytes.HasPrefix(rest, []byte(",,written_off,")) // it has no parties
+	m.Time, _ = time.Parse(time.RFC3339Nano, string(f.valueOf(saved)))                                                // only a merge looks at it
 	m.Position, badPosition = strconv.ParseUint(string(f.valueOf(position)), 10, 64)
 	m.Count, badCount = strconv.ParseUint(string(f.valueOf(count)), 10, 64)
 	return m, errors.Join(badPosition, badCount, badOrigin, m.ID.UnmarshalText(f.valueOf(id))) == nil

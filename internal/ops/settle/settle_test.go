@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -147,6 +148,39 @@ func TestALaterPeriodDeletesNoLineOfAnEarlierOne(t *testing.T) {
 			}
 			if after, _ := os.ReadFile(path); (err == nil) != mends || string(after) != want {
 				t.Errorf("%q became %q: %v", saved, after, err)
+			}
+		}
+	}
+}
+
+func TestAFileIsNotWholeOnceATradeThatItLacksReturns(t *testing.T) {
+	for _, format := range []settle.Format{settle.JSON, settle.CSV} {
+		var out bytes.Buffer
+		w, err := settle.NewWriter(&out, format, settle.Origin{})
+		list, path := trades("a", "b", "c"), filepath.Join(t.TempDir(), "out")
+		for i, kind := range []energy.Kind{energy.KindOther, energy.KindWrittenOff, energy.KindOther} {
+			err = errors.Join(err, w.Write(list[i], deal.Verdict{Verdict: energy.Verdict{Kind: kind}}))
+		}
+		if err := errors.Join(err, os.WriteFile(path, out.Bytes(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range []struct {
+			from uint64
+			lost bool
+			want error
+		}{{1, true, nil}, {1, false, client.ErrWrittenOff}, {3, false, nil}} {
+			f, err := settle.Open(path, format, settle.Origin{}, c.from)
+			if err != nil {
+				t.Fatal(err)
+			}
+			err = f.CheckLost(func(span client.Span) iter.Seq2[*client.Trade, error] {
+				return func(yield func(*client.Trade, error) bool) {
+					yield(&client.Trade{WrittenOff: c.lost && span == client.Span{First: 2, Last: 2}}, nil)
+				}
+			})
+			f.Close()
+			if !errors.Is(err, c.want) {
+				t.Errorf("%s, %+v: %v", format, c, err)
 			}
 		}
 	}

@@ -44,7 +44,8 @@ func dump(t testing.TB, database string) (lines []string) {
 	for _, table := range []string{"office", "trades", "deals", "one_sided", "voids", "endings", "sums"} {
 		order := " ORDER BY position"
 		if table == "sums" {
-			order = " WHERE sum <> 0 ORDER BY 1, 2, 3, 4" // a list that has lost its rows is like one that had none
+			// A list that has lost its rows is like one that had none, and only an office that missed a trade sees it return.
+			order = " WHERE sum <> 0 AND list NOT IN ('return', 'returns') ORDER BY 1, 2, 3, 4"
 		}
 		rows, err := db.Query("SELECT * FROM " + table + order)
 		must(err)

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -17,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/ops/books"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -97,6 +101,41 @@ func TestCorrectionsWithALaterWriteOffAreIncomplete(t *testing.T) {
 		summary, err := o.Review(within(t, ample), p, nil)
 		if !errors.Is(err, want) || summary.LostSince != 1 {
 			t.Errorf("with %d accounted for, the corrections end with %+v and %v", accounted, summary, err)
+		}
+	}
+}
+
+func TestATradeThatReturnsChangesNoClosedPeriodInSilence(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
+	b, err := books.Open(ctx, path, g.Genesis.ID())
+	g.must(err)
+	g.must(errors.Join(b.Follow(ctx, losingAll{m}), b.RetryLost(ctx, m), b.Close()))
+	contact, _ := g.runOfficeOn(path)
+	o, p := office.New(m, contact), someDay
+	for accounted, want := range [][2]error{{nil, client.ErrWrittenOff}, {client.ErrWrittenOff, nil}} {
+		p.AsOf, p.AccountedFor = 1, uint64(accounted)
+		_, err := o.Statement(ctx, p, nil)
+		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want[0]) || !errors.Is(corrections, want[1]) {
+			t.Errorf("with %d accounted for, the statement ends with %v, and the corrections with %v", accounted, err, corrections)
+		}
+	}
+}
+
+// losingAll is a ledger that ends, and whose trades are all written off.
+type losingAll struct{ *client.Member }
+
+func (l losingAll) Settle(ctx context.Context, from uint64, _ bool) iter.Seq2[*client.Trade, error] {
+	return func(yield func(*client.Trade, error) bool) {
+		for t, err := range l.Member.Settle(ctx, from, false) {
+			if err == nil {
+				t = &client.Trade{Entry: t.Entry, Roster: t.Roster, WrittenOff: true}
+			}
+			if !yield(t, err) {
+				return
+			}
 		}
 	}
 }
