@@ -58,4 +58,6 @@ func (g *gateway) watchTip(ctx context.Context) {
 }
 
 // serving is what the gateway tells others of itself. It takes trades even while the tip is unproven, since liars may vote and not attest.
-func (g *gateway) serving() bool { return g.ready.Load() && !g.tips.unproven() }
+func (g *gateway) serving() bool {
+	return g.ready.Load() && !g.tips.unproven() && !g.members.clock.wrong()
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/stall"
@@ -14,6 +15,10 @@ func (g *gateway) waits() (waits []stall.Wait) {
 		return []stall.Wait{{For: "tip", Detail: "no quorum of dealers has shown this gateway a recent block"}}
 	}
 	all := e.scope.Size.All()
+	if clock := &g.members.clock; clock.wrong() {
+		detail := fmt.Sprintf("this machine's clock is %v from the ledger's and its members', so their tokens are refused; set it", clock.ledgerAhead().Abs().Round(time.Minute))
+		waits = append(waits, stall.Wait{For: "clock", Detail: detail})
+	}
 	if g.tips.unproven() {
 		waits = append(waits, stall.Wait{For: "tip", Detail: "a quorum of dealers is within reach, but too few of them vote; `sealed status` names those that do not"})
 	}
