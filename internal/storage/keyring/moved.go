@@ -14,14 +14,17 @@ import (
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
-// EraseTwinsBeside erases a node's twins beside a path where its key file once lay, and reports whether any may be left.
-// One goes when its epoch is before sitting, or when the present place has a good twin of that epoch.
-func EraseTwinsBeside(former string, now Place, ledger digest.Hash, id sign.PublicKey, sitting uint64) (left bool, err error) {
+// EraseTwinsBeside erases a node's twins beside a path where its key file once lay, if their epochs are before sitting.
+// Others go once the present place has a good twin, and it reports whether any waits for that. But if there is still a key file
+// at that path, this node may be a copy of one that runs there. That one needs its later twins, and removes its own files.
+func EraseTwinsBeside(former string, now Place, ledger digest.Hash, id sign.PublicKey, sitting uint64) (waiting bool, err error) {
 	fsys := now.KeyFS
 	names, err := fsys.List(fsys.PathDir(former))
 	if errors.Is(err, fs.ErrNotExist) || sameName(former, now.KeyFile) {
 		return false, nil
 	}
+	_, gone := os.Stat(former)
+	shared := gone == nil && !sameFile(former, now.KeyFile)
 	for _, name := range names {
 		epoch, ours := EpochOf(name)
 		path := fsys.PathJoin(fsys.PathDir(former), name)
@@ -31,13 +34,16 @@ func EraseTwinsBeside(former string, now Place, ledger digest.Hash, id sign.Publ
 		twin := TwinPath(now.KeyFile, epoch)
 		switch {
 		case sameFile(path, twin): // a link, which is overwritten with the twin
+		case shared && epoch < sitting:
+			err = errors.Join(err, disk.Blank(fsys, path))
+		case shared:
 		case epoch < sitting || disk.Verify(fsys, twin) == nil:
 			err = errors.Join(err, disk.Shred(fsys, path))
 		default:
-			left = true
+			waiting = true
 		}
 	}
-	return left || err != nil, err
+	return waiting, err
 }
 
 // sameName reports whether two paths are one name in one folder, as through a link or a second mount.
