@@ -29,13 +29,14 @@ func (f Folder) Reset(node *config.Node, spare []byte, out string, now, ledgerTi
 	return f.ResetAfter(0, node, spare, out, now, ledgerTime)
 }
 
-// lastGeneration is about the year 10000, which no clock passes. The node's word for more would let its thief use up all generations.
-const lastGeneration = 1 << 38
+// maxLead is more seconds than any clock is fast. The node's word for more would let its thief use up all
+// generations. It counts from now, so that a reset at the very limit does not bar the next.
+const maxLead = 1 << 38
 
 // ResetAfter is Reset for a node whose generation on the ledger is known. A fast clock may have put that ahead
 // of the time, and a folder from a backup does not remember it. The spare's generations count too.
 func (f Folder) ResetAfter(after uint64, node *config.Node, spare []byte, out string, now, ledgerTime time.Time) error {
-	if after = max(after, ratchet.GenerationIn(spare)); after > lastGeneration {
+	if after = max(after, ratchet.GenerationIn(spare)); after > uint64(max(now.Unix(), 0))+maxLead {
 		return code.BadConfig.Errorf("no reset has had the generation %d that the spare or --after names; do without them, and find out who wrote it", after)
 	}
 	g, err := genesis.Load(node.Genesis)

@@ -163,5 +163,7 @@ func TestAFolderFromABackupOutranksAResetByAFastClock(t *testing.T) {
 	spare.Follow(r.genesis.ID(), fast, r.table.Entry(r.node.ID), sign.PublicKey{})
 	bySpare := reset(0, wire.Marshal(&spare), now)
 	reset(bySpare.Generation, nil, now)
+	furthest := reset(uint64(now.Unix())+maxLead, nil, now)
+	reset(furthest.Generation, nil, now.Add(time.Second))
 	refused(t, r.folders[0].ResetAfter(1<<63, r.node, nil, filepath.Join(t.TempDir(), "key.reset"), now, time.Time{}), "no reset has had")
 }
