@@ -10,11 +10,15 @@ import (
 // damagedSuffix ends the name under which a damaged roster is kept, since the next good one replaces it.
 const damagedSuffix = ".damaged"
 
-// keepDamaged copies aside a roster file that does not load, and reports whether it has.
-// It leaves another ledger's roster, which shows a mistake in the config.
+// keepDamaged reports whether a roster file that does not load is damaged, and copies it aside if so.
+// Another ledger's roster is not, and shows a mistake in the config.
 func (m *members) keepDamaged() bool {
 	data, err := os.ReadFile(m.path)
-	return err == nil && !ofAnotherLedger(data, m.genesis.ID()) && os.WriteFile(m.path+damagedSuffix, data, 0o600) == nil
+	if err != nil || ofAnotherLedger(data, m.genesis.ID()) {
+		return false
+	}
+	_ = os.WriteFile(m.path+damagedSuffix, data, 0o600) // a disk that takes no copy takes no roster in its place either
+	return true
 }
 
 // ofAnotherLedger reports whether a file names a ledger that differs from ours in both halves of its ID, as a flipped bit does not make it.

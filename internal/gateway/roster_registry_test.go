@@ -28,6 +28,7 @@ func TestAGatewayFindsTheRosterFromTheLedger(t *testing.T) {
 		"old":     {file: same},
 		"missing": {},
 		"empty":   {file: func([]byte, string) []byte { return []byte{} }},
+		"no copy": {file: func([]byte, string) []byte { return []byte{} }},
 		"cut":     {file: func(old []byte, _ string) []byte { return old[:len(old)/2] }},
 		"altered": {file: func(old []byte, _ string) []byte {
 			return bytes.Replace(old, []byte("member-1"), []byte("member-9"), 1)
@@ -47,6 +48,9 @@ func TestAGatewayFindsTheRosterFromTheLedger(t *testing.T) {
 				first, err := member.LoadRoster(r.roster, r.genesis)
 				r.must(err)
 				r.must(os.Remove(r.roster))
+				if name == "no copy" {
+					r.must(os.Mkdir(r.roster+damagedSuffix, 0o700))
+				}
 				if c.file != nil {
 					r.must(os.WriteFile(r.roster, c.file(first.JSON(), r.genesis.ID().String()), 0o600))
 				}
