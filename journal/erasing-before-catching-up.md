@@ -23,6 +23,10 @@ is not enough. The first block of e + 1 then shows that a quorum has the closing
 A winner that never computed its share has nothing to check against. It walks by seals, as a client does, and only
 until it has caught up once.
 
+A tester showed that both requests need an archive once the epoch is long over. So a node that has not caught up since its
+start also erases when 22 nodes each prove a committee of e + 2 or later. That rests on the chain key. Its thief has the vault key
+already, and must now also answer at 22 addresses, to a node that is cut off from its peers.
+
 ## Where it runs
 
 The sentry starts with the process, beside everything else, because each wait before the keeper's start was a case of the

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -27,6 +30,14 @@ func (c *Config) postSentry(ctx context.Context) (stop func()) {
 	return func() {
 		cancel()
 		watching.Wait()
+	}
+}
+
+// eraseBesideReadOnlyKeys gives the Sentry one look if the key's volume takes no writes. No start succeeds then, but the data disk may be sound.
+func (c *Config) eraseBesideReadOnlyKeys(ctx context.Context) {
+	if unix.Access(filepath.Dir(c.KeyFile), unix.W_OK) == unix.EROFS {
+		defer c.postSentry(ctx)()
+		c.sentry.Linger(ctx)
 	}
 }
 

@@ -12,4 +12,4 @@
 
 **Cost.** Two small requests a second, from a node that has secrets and lags.
 
-**Tests.** `TestAnExDealerErasesBeforeItHasCaughtUp`, which also shows that nothing goes without that seal, and `TestAThiefOfTheChainKeyCannotHaveAShareErased`.
+**Tests.** `TestAnExDealerErasesBeforeItHasCaughtUp`, which also shows that nothing goes without that seal, `TestAnExDealerThatWasLongAwayNeedsNoOldBlockToErase`, and `TestAThiefOfTheChainKeyCannotHaveAShareErased`.

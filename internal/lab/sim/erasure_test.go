@@ -81,6 +81,29 @@ func TestAnExDealerErasesBeforeItHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestAnExDealerThatWasLongAwayNeedsNoOldBlockToErase(t *testing.T) {
+	t.Parallel()
+	var archived atomic.Bool
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		return withheld{links, func(m peer.Method) bool {
+			return p.Seat == 0 && archived.Load() && (m == remote.Blocks || m == remote.Block)
+		}}
+	}
+	Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		r, away := newHandoverRig(t, c), c.Nodes()[0]
+		away.Crash()
+		for epoch := uint64(2); epoch <= 3; epoch++ {
+			r.callRound()
+			r.require("the next committee", func() bool { return r.furthest().Status().TipEpoch == epoch })
+		}
+		archived.Store(true)
+		away.Start()
+		if !r.keeps(away, 1) || !r.within(5*time.Second, func() bool { return !r.keeps(away, 1) }) {
+			t.Error("its old secrets did not go within 5 s of its return")
+		}
+	})
+}
+
 func TestAReadOnlyWinnerErasesTheKeysOfALapsedAttempt(t *testing.T) {
 	t.Parallel()
 	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {

@@ -57,12 +57,16 @@ type inquiry struct {
 	spared sync.Map // the addresses that are being asked, or have lied
 	proven sync.Once
 
+	returning bool     // the node has not caught up since its start
+	witnesses sync.Map // the addresses that have proven a committee beyond the next
+	witnessed atomic.Int64
+
 	walker *ledger.Verifier                       // stands in for the share, if the holding has none
 	next   atomic.Pointer[ledger.ProvenCommittee] // nil until it is proven
 }
 
-func (s *Sentry) inquire(ctx context.Context, h holding) *inquiry {
-	q := &inquiry{holding: h, sentry: s, walker: ledger.NewVerifier(s.c.Genesis)}
+func (s *Sentry) inquire(ctx context.Context, h holding, returning bool) *inquiry {
+	q := &inquiry{holding: h, sentry: s, returning: returning, walker: ledger.NewVerifier(s.c.Genesis)}
 	q.ctx, q.cancel = context.WithCancel(ctx)
 	q.calls.SetLimit(maxAsked)
 	return q
@@ -116,12 +120,20 @@ func (q *inquiry) ask(from remote.Node) error {
 	ctx, cancel := context.WithTimeout(q.ctx, askFor)
 	defer cancel()
 	g, next := q.sentry.c.Genesis, q.next.Load()
+	status, err := from.Status(ctx, remote.StatusRequest{Brief: true})
+	switch {
+	case err != nil:
+		return err
+	case status.TipEpoch <= q.epoch:
+		return code.Unavailable.Errorf("%s has no block of a later epoch", from.Name)
+	case q.returning && status.Epoch > q.epoch+1 && q.longOver(ctx, from):
+		return nil
+	}
 	if next == nil {
 		verifier := q.walker
 		if q.hasShare() {
 			verifier = ledger.NewHintVerifier(g)
 		}
-		var err error
 		if next, err = follow.Learn(ctx, from, verifier, q.epoch+1); err != nil {
 			return err
 		}
@@ -136,4 +148,19 @@ func (q *inquiry) ask(from remote.Node) error {
 		return err
 	}
 	return closed.Check(first)
+}
+
+// longOver needs no old block, which may be in archives that are away. It reports whether a threshold of nodes have now
+// proven a committee beyond the next. That rests on the chain key alone, so its thief must also answer as that many nodes.
+func (q *inquiry) longOver(ctx context.Context, from remote.Node) bool {
+	g := q.sentry.c.Genesis
+	if _, heard := q.witnesses.Load(from.Addr.Address); heard {
+		return false
+	}
+	latest, err := follow.Latest(ctx, from, ledger.NewHintVerifier(g))
+	if err != nil || latest.Epoch <= q.epoch+1 {
+		return false
+	}
+	_, heard := q.witnesses.LoadOrStore(from.Addr.Address, true)
+	return !heard && q.witnessed.Add(1) >= int64(g.Size().Threshold())
 }

@@ -84,7 +84,7 @@ func (s *Sentry) Run(ctx context.Context) {
 		}
 		if asking == nil || asking.holding != held {
 			asking.end()
-			asking = s.inquire(ctx, held)
+			asking = s.inquire(ctx, held, !caughtUp)
 		}
 		asking.askOne(dealers)
 	}
