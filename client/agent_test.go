@@ -38,6 +38,8 @@ func (g *grid) runAgent(seed byte) func(disclosure []byte) agentVerdict {
 	}
 }
 
+var gzipMagic = []byte{0x1f, 0x8b}
+
 // serveAgent starts a real agent. The function that it returns sends it a request, decodes the answer, and gives its status.
 func (g *grid) serveAgent(profile string) func(operation, key string, body []byte, answer any) int {
 	a, err := agent.Open(agent.Options{Profile: profile, Log: slog.New(slog.DiscardHandler)})
@@ -60,6 +62,9 @@ func (g *grid) serveAgent(profile string) func(operation, key string, body []byt
 			request.Header.Set("Idempotency-Key", key)
 		}
 		request.Header.Set("Authorization", "Bearer "+string(token))
+		if bytes.HasPrefix(body, gzipMagic) {
+			request.Header.Set("Content-Encoding", "gzip")
+		}
 		request.Close = true
 		response, err := http.DefaultClient.Do(request)
 		g.must(err)

@@ -8,7 +8,8 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A Fate is what has become of a reference. The outbox is its only judge. See journal/fate-of-a-reference.md.
@@ -26,20 +27,32 @@ const (
 // Fate returns what the outbox knows of a reference, and the ID of its trade if that is known. It needs no network.
 func (o *Outbox) Fate(reference string) (Fate, ID) {
 	// The stamp comes first, since a search that ends meanwhile writes its slips before its stamp.
-	stamp, _, unread := o.stamp()
+	complete := o.seemsComplete()
 	s, err := o.load(o.path(reference))
-	if errors.Is(err, fs.ErrNotExist) {
-		s, err = o.load(o.markedPath(markOf(reference)))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && s.expired() {
+		s, _, err = o.marked(reference)
 	}
 	switch {
 	case err == nil && s.Draft == nil:
 		return Saved, s.ID
 	case err == nil:
 		return InDoubt, s.ID
-	case errors.Is(err, fs.ErrNotExist) && unread == nil && stamp.State == member.Complete:
+	case errors.Is(err, fs.ErrNotExist) && complete:
 		return Unsent, ID{}
 	}
 	return InDoubt, ID{}
+}
+
+// Has reports whether a reference's fate is other than Unsent, and whether it is Saved.
+func (o *Outbox) Has(reference string) (mayBeSaved, saved bool) {
+	fate, _ := o.Fate(reference)
+	return fate != Unsent, fate == Saved
+}
+
+// Recovered reports whether a reference was read back from the ledger, so that the caller's own record of it may be lost too.
+func (o *Outbox) Recovered(reference string) bool {
+	_, _, err := o.marked(reference)
+	return err == nil
 }
 
 // LearnFate is Fate, but an outbox that may lack the reference first looks for it on the ledger, as Submit would.
@@ -47,12 +60,32 @@ func (o *Outbox) LearnFate(ctx context.Context, reference string) (Fate, error) 
 	if fate, id := o.Fate(reference); id != (ID{}) {
 		return fate, nil
 	}
-	if err := o.catchUp(ctx); err != nil {
+	err := o.catchUp(ctx)
+	if err == nil {
+		err = o.readUnread(ctx)
+	}
+	if err != nil {
 		return InDoubt, undecided(err)
 	}
 	fate, _ := o.Fate(reference)
 	return fate, nil
 }
+
+// Expire is LearnFate, but a reference that is Unsent stays so until it is forgotten. Every call
+// under it then fails with the code expired_offer, also one that another process has begun.
+func (o *Outbox) Expire(ctx context.Context, reference string) (Fate, error) {
+	if fate, err := o.LearnFate(ctx, reference); fate != Unsent {
+		return fate, err
+	}
+	if err := plain.Create(o.path(reference), wire.Marshal(new(slip))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return InDoubt, fmt.Errorf("writing to the outbox: %w", err)
+	}
+	fate, _ := o.Fate(reference)
+	return fate, nil
+}
+
+// expired reports whether Expire wrote the slip, which then is of no trade.
+func (s *slip) expired() bool { return s.ID == ID{} }
 
 // refusals are the codes that blame the request, so that a caller gives it up or makes another.
 var refusals = []Code{code.Malformed, code.TooLarge, code.Replayed, code.UnknownMember, code.BadOffer, code.ExpiredOffer, code.ForeignOffer}

@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/storage/member"
 )
 
@@ -104,11 +108,10 @@ func TestASavedDealIsNotRefusedWhileANewKeyAwaitsItsDecree(t *testing.T) {
 	}
 }
 
-// holdTrades has both gateways hold every trade until release is called. Each one is announced.
-func (g *grid) holdTrades() (arrived <-chan struct{}, release func()) {
-	arrivals, released := make(chan struct{}, 1000), make(chan struct{})
+// holdTrades has both gateways hold every trade until release is called.
+func (g *grid) holdTrades() (release func()) {
+	released := make(chan struct{})
 	v := vice{gate: func(ctx context.Context, _ string) error {
-		arrivals <- struct{}{}
 		select {
 		case <-released:
 		case <-ctx.Done():
@@ -117,7 +120,7 @@ func (g *grid) holdTrades() (arrived <-chan struct{}, release func()) {
 	}}
 	g.bad.set(v)
 	g.good.set(v)
-	return arrivals, sync.OnceFunc(func() { close(released) })
+	return sync.OnceFunc(func() { close(released) })
 }
 
 func TestAnAgentAcceptsAnOfferUnderOneKey(t *testing.T) {
@@ -132,7 +135,7 @@ func TestAnAgentAcceptsAnOfferUnderOneKey(t *testing.T) {
 			t.Errorf("under the key %q the answer is %d, and not %d", key, got, want)
 		}
 	}
-	_, release := g.holdTrades()
+	release := g.holdTrades()
 	accepts("first", "0", 202)
 	accepts("second", "0", 409)
 	accepts("", "0", 409)
@@ -143,22 +146,108 @@ func TestAnAgentAcceptsAnOfferUnderOneKey(t *testing.T) {
 	}
 }
 
-func TestOfAcceptancesThatOverlapOneIsTheFirst(t *testing.T) {
+func TestOfCallsThatOverlapOneIsTheFirst(t *testing.T) {
 	t.Parallel()
 	g, ctx := newGrid(t), within(t, ample)
-	profile, offer := g.install(1), g.offerToAnn(time.Now().Add(time.Hour))
-	arrived, release := g.holdTrades()
-	codes := make(chan client.Code)
-	for range 2 {
-		_, o := g.start(profile)
-		go func() {
-			_, err := deal.Accept(ctx, o, offer)
-			codes <- client.CodeOf(err)
-		}()
-		<-arrived
+	profile := g.install(1)
+	g.leavePending(profile, false)
+	_, o := g.start(profile)
+	_, repeated, err := o.SubmitOrRepeat(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) {
+		if _, repeated, err := o.SubmitOrRepeat(ctx, "order", "bob", always(body)); repeated || err != nil {
+			t.Errorf("the call that ends first is taken for a repeat, or fails: %v", err)
+		}
+		return body, nil
+	})
+	if !repeated || err != nil {
+		t.Errorf("the call that it overtook is taken for the first, or fails: %v", err)
 	}
-	release()
-	if both := <-codes + <-codes; both != client.ErrReplayed {
-		t.Errorf("the two calls' codes are %q", both)
+}
+
+func always(body []byte) func(_, _ client.Address) ([]byte, error) {
+	return func(_, _ client.Address) ([]byte, error) { return body, nil }
+}
+
+func TestAnOfferThatWasCalledExpiredIsNeverSent(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	_, o := g.start(g.install(1))
+	offer := g.offerToAnn(time.Now().Add(-time.Minute))
+	receipt, err := o.SubmitTo(ctx, offer.Reference(), "bob", func(_, _ client.Address) ([]byte, error) {
+		if _, err := deal.Accept(ctx, o, offer); !errors.Is(err, deal.ErrExpiredOffer) {
+			t.Errorf("the later call gives %v", err)
+		}
+		return offer.Body()
+	})
+	if receipt != nil || !errors.Is(err, deal.ErrExpiredOffer) {
+		t.Errorf("the call that was under way gives %v", err)
+	}
+}
+
+func TestASaleWhoseKeysWereRetiredUnsentIsMadeWithTheNewOnes(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m, o := g.start(g.install(1))
+	saleTo := func(buyer client.Address) []byte {
+		sale := energy.Trade{Seller: m.Address().Sign, Buyer: buyer.Sign, AmountWh: 1, Start: time.Unix(0, 0), End: time.Unix(900, 0)}
+		body, err := sale.MarshalBinary()
+		g.must(err)
+		return body
+	}
+	crashing, crash := context.WithCancel(ctx)
+	defer crash()
+	g.atSubmit(func() error {
+		crash()
+		return client.ErrUnavailable
+	})
+	o.SubmitTo(crashing, "order", "bob", always(saleTo(counterparty)))
+	g.replaceKeys("bob", newBob)
+	g.atSubmit(func() error { return nil })
+	for range 2 {
+		if r, err := o.SubmitTo(ctx, "order", "bob", always(saleTo(addressOf(newBob)))); err != nil || r.Position != 1 {
+			t.Fatalf("the sale is not made once: %v", err)
+		}
+	}
+}
+
+// atSubmit has both gateways call a function before they take a trade.
+func (g *grid) atSubmit(do func() error) {
+	v := vice{gate: func(_ context.Context, procedure string) error {
+		if procedure != api.GatewayServiceSubmitProcedure {
+			return nil
+		}
+		return do()
+	}}
+	g.bad.set(v)
+	g.good.set(v)
+}
+
+func TestRecoveryMendsADamagedSlip(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	first := g.order(profile, "order", body)
+	path, _ := onlySlip(t, filepath.Join(profile, "outbox"))
+	g.must(os.WriteFile(path, []byte("damaged"), 0o600))
+	_, o := g.start(profile)
+	_, err := o.Recover(ctx, 1)
+	g.must(err)
+	g.retryGives(profile, first)
+}
+
+func TestAVoidThatMeetsANewKeyIsSavedAgain(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	g.replaceKeys(deal.Office, 20)
+	_, o := g.start(g.install(20))
+	decree := sync.OnceFunc(func() { g.replaceKeys("bob", newBob) })
+	g.atSubmit(func() error {
+		decree()
+		return nil
+	})
+	terms := &g.offerToAnn(time.Now()).Terms
+	for range 2 {
+		if receipts, err := deal.Void(ctx, o, terms, "stolen key"); err != nil || receipts[0].Position != 2 || receipts[1].Position != 3 {
+			t.Fatalf("the void is not saved once to each party: %v", err)
+		}
 	}
 }

@@ -9,38 +9,43 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/member"
-	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // Each trade of an outbox carries a mark of its reference, which only its author can read. So an outbox
 // that was lost, or restored from an old backup, can read the slips that it lacks back from the ledger.
 // See journal/restored-outboxes.md.
+const (
+	// maxUnaskedScan bounds the ledger's trades that an outbox looks through without a call of Recover. They take
+	// 2.8 MB, which is less than a roster of 40,000 members, so a fleet of copied profiles cannot swamp the gateways.
+	maxUnaskedScan = 20_000
 
-// recoveredFolder holds those slips, inside the outbox. Each is named for its mark, or for its trade if it has none.
-const recoveredFolder = "recovered"
-
-// maxUnaskedScan bounds the ledger's trades that an outbox looks through without a call of Recover. They take
-// 2.8 MB, which is less than a roster of 40,000 members, so a fleet of copied profiles cannot swamp the gateways.
-const maxUnaskedScan = 20_000
+	// fleetCheck bounds the trades that all members together look through to check outboxes that seem complete,
+	// since a power cut starts them all at once. Among 40,000 that is 140 KB each.
+	fleetCheck = 40_000_000
+	// A check gives up if one step takes checkStep, as when an archive is down, or after so many trades with no mark.
+	checkStep     = 5 * time.Second
+	checkUnmarked = 32
+)
 
 // Recover makes an outbox safe to use after it was lost, or restored from a backup or a disk image. It reads the
 // member's trades back from the ledger, so that a retry of any of their references gets the first receipt, and
-// returns how many it found. A trade that was made with no reference, or by the SDK of 8315baf, cannot be known
-// by one. A new reference with the same counterparty and body as such a trade is refused with ErrReplayed.
+// returns how many the outbox had no slip of its own for. A trade that was made with no reference, or by the SDK of 8315baf,
+// cannot be known by one. A new reference with the same counterparty and body as such a trade is refused with ErrReplayed.
+// See Unread for trades that are written off.
 //
-// It begins at a position, or for 0 after the last trade that the outbox knows, and costs what Find does from there.
+// It begins at a position, or for 0 where unbroken searches have reached, and costs what Find does from there.
 // For an outbox that was only moved, and has missed nothing, give the result of Member.End. A call that fails keeps its progress.
 //
-// Submit recovers by itself if it notices a restoration and the ledger has grown little
-// since. If the ledger has grown more, it refuses new references with ErrBadConfig until this has been called.
+// Submit recovers by itself if the ledger has grown little since a restoration. If it notices
+// one, and the ledger has grown more, it refuses new references with ErrBadConfig until this has been called.
 func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error) {
-	stamp, _, err := o.stamp()
+	stamp, err := o.stamp()
 	if err != nil {
 		return 0, err
 	}
@@ -51,178 +56,199 @@ func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error
 	if from > end {
 		return 0, code.BadConfig.Errorf("from: is %d, but the ledger has only %d trades", from, end-1)
 	}
-	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end, true)
+	before := cmp.Or(from, stamp.Searched+1) - 1
+	return o.scan(ctx, member.Stamp{Position: before, Searched: before}, end)
 }
 
-// stamp returns the outbox's stamp, and whether that was made for another key. It was if a key has been restored into a new profile.
-func (o *Outbox) stamp() (s member.Stamp, foreign bool, err error) {
-	s, err = member.ReadStamp(o.dir)
+// noStamp is what is read in a folder that 8315baf left, or that the caller has made.
+var noStamp = member.Stamp{State: member.Complete}
+
+// stamp returns the outbox's stamp. One that was made for another key shows that a key has been restored into a new profile.
+func (o *Outbox) stamp() (member.Stamp, error) {
+	o.stamping.Lock()
+	defer o.stamping.Unlock()
+	s, err := member.ReadStamp(o.dir)
 	if err != nil {
-		return s, false, fmt.Errorf("reading the outbox: %w", err)
+		return s, fmt.Errorf("reading the outbox: %w", err)
 	}
 	if s.Key != (PublicKey{}) && o.member.keysOf(s.Key) == nil {
-		return member.Stamp{State: member.Restored}, true, nil
+		return member.Stamp{State: member.Restored}, nil
 	}
-	return s, false, nil
+	if s != noStamp {
+		o.stamped = true
+	} else if o.stamped { // the folder has been emptied since
+		return member.Stamp{State: member.Restored}, nil
+	} else {
+		o.checked.Store(true) // nothing says where a check would begin
+	}
+	return s, nil
 }
 
-func (o *Outbox) writeStamp(state member.OutboxState, position uint64) error {
-	return member.Stamp{State: state, Key: o.member.Address().Sign, Position: position}.Write(o.dir)
+func (o *Outbox) writeStamp(s member.Stamp) error {
+	o.stamping.Lock()
+	defer o.stamping.Unlock()
+	s.Key = o.member.Address().Sign
+	err := s.Write(o.dir)
+	o.stamped = o.stamped || err == nil
+	return err
+}
+
+// seemsComplete reports whether nothing in the folder suggests that it lacks a slip.
+func (o *Outbox) seemsComplete() bool {
+	stamp, err := o.stamp()
+	unread, unlisted := o.Unread()
+	return err == nil && unlisted == nil && stamp.State == member.Complete && len(unread) == 0
 }
 
 // advanceStamp records a receipt's position, so that a restored copy of the outbox need look only at later trades.
 func (o *Outbox) advanceStamp(position uint64) {
-	stamp, _, err := o.stamp()
-	if err == nil && stamp.State == member.Complete && stamp.Position < position {
-		_ = o.writeStamp(member.Complete, position) // an earlier position is as safe
+	stamp, err := o.stamp()
+	if err == nil && o.checked.Load() && stamp.State == member.Complete && stamp.Position < position {
+		stamp.Position = position
+		_ = o.writeStamp(stamp) // an earlier position is as safe
 	}
+}
+
+// reaching returns a stamp after a search that began at its position, and has passed over nothing up to another.
+func reaching(s member.Stamp, state member.OutboxState, position uint64) member.Stamp {
+	if s.Searched == s.Position {
+		s.Searched = position
+	}
+	s.State, s.Position = state, position
+	return s
 }
 
 // catchUp returns nil once nothing suggests that the outbox lacks one of the member's references.
 func (o *Outbox) catchUp(ctx context.Context) error {
+	if stamp, err := o.stamp(); err != nil || stamp.State == member.Complete && o.checked.Load() {
+		return err
+	}
 	if o.catchingUp.Acquire(ctx, 1) != nil {
 		return outOfTime(ctx, "before the trade was made")
 	}
 	defer o.catchingUp.Release(1)
-	stamp, foreign, err := o.stamp()
-	if err != nil || stamp.State == member.Complete {
+	stamp, err := o.stamp()
+	if err != nil || stamp.State == member.Complete && o.checked.Load() {
 		return err
 	}
-	end, err := o.member.End(ctx)
+	tip, err := o.member.freshTip(ctx)
+	if err == nil && stamp.State != member.Restored {
+		stamp.State, err = o.check(ctx, stamp, tip.End())
+	}
 	switch {
-	case err != nil:
-	case end <= stamp.Position+1+o.maxScan:
-		_, err = o.scan(ctx, stamp.Position+1, end, foreign)
-	case stamp.State == member.ProbablyNew:
-		err = o.writeStamp(member.Complete, 0)
+	case err != nil || stamp.State == member.Complete:
+	case tip.End() <= stamp.Position+1+o.maxScan:
+		_, err = o.scan(ctx, stamp, tip.End())
 	default:
 		return code.BadConfig.Errorf("outbox: %s was copied, restored or lost, so it may not know the references of trades from position %d on, "+
 			"and the trade was not sent. Run `sealed member recover`, or call Outbox.Recover. "+
 			"Give it --complete if the member has made no trade under a reference that this folder lacks", o.dir, stamp.Position+1)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; the trade was not sent, because the outbox is new or restored, and must first look for the member's earlier trades", err)
+		return fmt.Errorf("%w; this call sent nothing, because the outbox must first look for trades that it may have missed", err)
+	}
+	o.checked.Store(true)
+	return nil
+}
+
+// check tells whether an outbox that shows no sign of it has been rolled back, as by a disk image. It has
+// if the ledger holds a marked trade of the member's that it does not know. What the check leaves out is left to Recover.
+func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (member.OutboxState, error) {
+	m, limit, isNew := o.member, o.maxScan, stamp.State == member.ProbablyNew
+	patience := limit
+	if !isNew {
+		m, patience = m.WithTimeout(checkStep), checkUnmarked
+		if r := m.ledger.Roster(); r != nil {
+			limit = min(limit, fleetCheck/uint64(max(r.Members(), 1)))
+		}
+	}
+	next := stamp
+	next.State = member.Complete
+	if end > stamp.Position+1 && end <= stamp.Position+1+limit {
+		missed, unmarked, err := o.seekMissed(ctx, m, stamp.Position+1, patience)
+		switch {
+		case missed:
+			return member.Restored, nil
+		case err != nil && (isNew || ctx.Err() != nil):
+			return stamp.State, err
+		case err == nil && unmarked == 0:
+			next = reaching(stamp, member.Complete, end-1)
+		}
+	}
+	if isNew {
+		return member.Complete, o.writeStamp(next)
+	} else if now, err := o.stamp(); err == nil && now == stamp && next != stamp {
+		_ = o.writeStamp(next) // an earlier position is as safe
+	}
+	return member.Complete, nil
+}
+
+// seekMissed looks for a marked trade of the member's that the outbox lacks, until it has read so many that have no mark.
+func (o *Outbox) seekMissed(ctx context.Context, m *Member, from, patience uint64) (missed bool, unmarked uint64, _ error) {
+	enough := errors.New("enough")
+	err := o.eachUnknown(ctx, m, from, func(t *Trade) error {
+		if missed = t.mark != nil; !missed {
+			unmarked++
+		}
+		if missed || unmarked > patience {
+			return enough
+		}
+		return nil
+	})
+	if err == enough {
+		err = nil
+	}
+	return missed, unmarked, err
+}
+
+// eachUnknown visits the trades from a position on that the member has made, and that the outbox does not know as its own.
+func (o *Outbox) eachUnknown(ctx context.Context, m *Member, from uint64, visit func(*Trade) error) error {
+	known := sync.OnceValue(o.known)
+	for entry, err := range m.find(ctx, from, false, (*Keys).MarkAuthored) {
+		if err != nil {
+			return err
+		} else if known()[entry.ID] {
+			continue
+		}
+		t, err := m.readOwn(ctx, entry.ID)
+		if t != nil && !o.madeMeanwhile(t) {
+			t.Entry = entry
+			err = visit(t)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// scan keeps a slip for each trade that the member made from a position on, and then stamps
-// the outbox as complete. Trades that have no mark are left out, unless unmarkedToo is set.
-func (o *Outbox) scan(ctx context.Context, from, end uint64, unmarkedToo bool) (found int, _ error) {
-	m := o.member
-	if err := o.writeStamp(member.Restored, from-1); err != nil {
+// madeMeanwhile reports whether another process has made a trade in this folder during the search. A slip's name begins with its mark.
+func (o *Outbox) madeMeanwhile(t *Trade) bool {
+	if t.mark == nil {
+		return false
+	}
+	names, _ := fs.Glob(os.DirFS(o.dir), hex.EncodeToString(t.mark[:])+"*"+slipSuffix)
+	return slices.ContainsFunc(names, func(name string) bool {
+		s, err := o.load(filepath.Join(o.dir, name))
+		return err == nil && s.ID == t.ID
+	})
+}
+
+// scan keeps every trade that the member made after a stamp's position, and then stamps the outbox as complete.
+func (o *Outbox) scan(ctx context.Context, start member.Stamp, end uint64) (found int, _ error) {
+	err := o.writeStamp(reaching(start, member.Restored, start.Position))
+	if err != nil {
 		return 0, err
 	}
-	for entry, err := range m.find(ctx, from, false, (*Keys).MarkAuthored) {
-		if err == nil {
-			err = o.recoverSlip(ctx, entry.ID, unmarkedToo)
-		}
-		if err == nil {
-			err = o.writeStamp(member.Restored, entry.Position)
-		}
-		if err != nil {
-			return found, err
+	err = o.eachUnknown(ctx, o.member, start.Position+1, func(t *Trade) error {
+		if err := o.keep(ctx, t); err != nil {
+			return err
 		}
 		found++
-	}
-	return found, o.writeStamp(member.Complete, end-1)
-}
-
-// recoverSlip keeps a slip for a saved trade, unless that is no debt and so may be made again.
-func (o *Outbox) recoverSlip(ctx context.Context, id ID, unmarkedToo bool) error {
-	m := o.member
-	t, err := m.Read(ctx, id)
-	if errors.Is(err, code.MalformedTrade) || errors.Is(err, code.WrittenOff) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	keys := m.keysOf(t.Author) // a reader can copy the author's tag into a trade of its own
-	if keys == nil || t.mark == nil && !unmarkedToo {
-		return nil
-	}
-	if m.ledger.followsRoster() && t.Roster.Number > 0 {
-		roster, err := m.RosterFor(ctx, t)
-		if err != nil {
-			return err
-		}
-		parties, err := roster.Parties(t.Author, t.To, t.Roster)
-		if err != nil || parties.Refusal != "" {
-			return err
-		}
-	}
-	path := o.twinPath(keys, t.To, t.Body)
-	if t.mark != nil {
-		path = o.markedPath(*t.mark)
-	}
-	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	return plain.Replace(path, wire.Marshal(&slip{ID: id, Trade: o.summary(keys, id, t.To, t.Body)}))
-}
-
-// recovered returns the slip that the ledger has given for a reference, or nil. It is never the void one, if that is given.
-func (o *Outbox) recovered(ctx context.Context, reference string, ord *order, void *slip) (*slip, error) {
-	if err := o.catchUp(ctx); err != nil {
-		return nil, undecided(err)
-	}
-	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	s, err := o.load(o.markedPath(markOf(reference)))
-	if !errors.Is(err, fs.ErrNotExist) {
-		if err != nil || void != nil && s.ID == void.ID {
-			return nil, err
-		}
-		return s, nil
-	}
-	var twin string
-	_, _, found, _ := o.match(ord, func(keys *Keys, to Address, body []byte) bool {
-		twin = o.twinPath(keys, to, body)
-		s, err = o.load(twin)
-		return !errors.Is(err, fs.ErrNotExist)
+		return o.writeStamp(reaching(start, member.Restored, t.Position))
 	})
-	if !found {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return found, err
 	}
-	return nil, code.Replayed.Errorf("trade %v has the same counterparty and body, and the outbox cannot tell whether its reference was %q. "+
-		"If this is a retry, that trade stands. If it is a second trade, remove %s and submit it again", s.ID, reference, twin)
-}
-
-func markOf(reference string) share.Mark {
-	name := digest.Sum(digest.OutboxName, []byte(reference))
-	return share.Mark(name[:])
-}
-
-func (o *Outbox) markedPath(mark share.Mark) string {
-	return filepath.Join(o.dir, recoveredFolder, hex.EncodeToString(mark[:])+slipSuffix)
-}
-
-func (o *Outbox) twinPath(keys *Keys, to Address, body []byte) string {
-	return filepath.Join(o.dir, recoveredFolder, o.summary(keys, ID{}, to, body).String()+slipSuffix)
-}
-
-// keysOf returns those of the member's present or former keys that have a signing key, or nil.
-func (m *Member) keysOf(signing PublicKey) *Keys {
-	for _, keys := range m.allKeys() {
-		if keys.Address().Sign == signing {
-			return keys
-		}
-	}
-	return nil
-}
-
-// markIn returns the mark of a trade, or nil if the member did not make it with one.
-func (m *Member) markIn(t *share.Trade) *share.Mark {
-	keys := m.keysOf(t.Author)
-	if keys == nil {
-		return nil
-	}
-	mark, ok := keys.MarkOf(t)
-	if !ok {
-		return nil
-	}
-	return &mark
+	return found, o.writeStamp(reaching(start, member.Complete, end-1))
 }

@@ -42,8 +42,8 @@ func (o *Outbox) load(path string) (*slip, error) {
 	s := new(slip)
 	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
 		return nil, code.Damaged.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
-			"Do not submit it under a new reference. After the next handover, look for it with `sealed find` and `sealed read`. "+
-			"Move the file out of the outbox then, and submit the trade again only if it is not on the ledger", path)
+			"Do not submit it under a new reference. After the next handover, run `sealed member recover --from 1`, "+
+			"and only then move the file out of the outbox, and submit the trade again", path)
 	}
 	return s, nil
 }
@@ -59,6 +59,10 @@ type slip struct {
 	repeated bool   // another call had the receipt first; likewise
 	body     []byte // of a trade that an earlier call drafted, once it is known; likewise
 }
+
+func (s *slip) draft() *Draft { return &Draft{trade: s.Draft, earliest: s.earliest} }
+
+func (s *slip) pending(err error) error { return &PendingError{ID: s.ID, Draft: s.draft(), Err: err} }
 
 // Code ends in a checksum of the rest. Without it a damaged draft would be saved as
 // junk, and a damaged ID would pass for that of another trade.

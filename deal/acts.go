@@ -90,7 +90,11 @@ func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error
 		return refusal
 	}
 	// An earlier acceptance may have been saved in time, or under a former key, and then its outcome is the answer.
-	if fate, err := outbox.LearnFate(ctx, o.Reference()); fate != client.Unsent {
+	judge := outbox.LearnFate
+	if errors.Is(refusal, ErrExpiredOffer) {
+		judge = outbox.Expire // this clock may be fast, and then a call that is under way could still save the offer in time
+	}
+	if fate, err := judge(ctx, o.Reference()); fate != client.Unsent {
 		return err
 	}
 	return refusal
@@ -156,7 +160,7 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 	encoded, _ := terms.encode() // VoidBody has checked them
 	for _, to := range members {
 		reference := fmt.Sprint("sealed/void/", newID(m.Ledger().ID(), terms.Expires, encoded), "/", len(members), "/", to)
-		receipt, err := outbox.SubmitTo(ctx, reference, to, func(_, _ client.Address) ([]byte, error) { return body, nil })
+		receipt, err := saveBinding(ctx, outbox, reference, to, body)
 		if err != nil {
 			return receipts, fmt.Errorf("%w; the deal stands until %s has been sent the void", err, to)
 		}
@@ -170,6 +174,17 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 		err = client.ErrStaleRoster.Errorf("a party was admitted again meanwhile, so the deal stands; void it again")
 	}
 	return receipts, err
+}
+
+// saveBinding saves a body again if it turns out to bind nobody. Each further reference is named for the trade before, so a repeat follows the same chain.
+func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
+	for reference := first; ; {
+		receipt, err := outbox.SubmitTo(ctx, reference, to, func(_, _ client.Address) ([]byte, error) { return body, nil })
+		if receipt == nil || !errors.Is(err, client.ErrUnknownMember) {
+			return receipt, err
+		}
+		reference = fmt.Sprint(first, "/after/", receipt.ID)
+	}
 }
 
 // Read rebuilds a trade and judges it.

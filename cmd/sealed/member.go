@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -60,7 +61,7 @@ func (c *memberReplaceKey) Run() error {
 type memberRecover struct {
 	profileFlag
 	Outbox  string        `placeholder:"DIR" help:"The outbox. The default is the profile's own."`
-	From    uint64        `xor:"start" placeholder:"POSITION" help:"Where to start looking. The default is after the last trade that the outbox knows."`
+	From    uint64        `xor:"start" placeholder:"POSITION" help:"Where to start looking. The outbox must lack no earlier trade. The default is where unbroken searches have reached."`
 	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer."`
 
 	// Complete spares the search, which fetches 140 bytes for each trade on the ledger. It is off because only the
@@ -83,7 +84,15 @@ func (c *memberRecover) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(os.Stderr, "Found %d of the member's trades. The outbox is up to date.\n", found)
+		state := "The outbox is up to date."
+		unread, err := outbox.Unread()
+		if err != nil {
+			return err
+		} else if len(unread) > 0 {
+			state = "These are written off, so their references are unknown. The outbox takes no new reference until each has returned, " +
+				"or you remove its file, knowing that you will not retry it:\n" + strings.Join(unread, "\n")
+		}
+		fmt.Fprintf(os.Stderr, "Found %d of the member's trades. %s\n", found, state)
 		return nil
 	})
 }

@@ -13,6 +13,9 @@ const showing = (text: string) => JSON.stringify(vectors.file).replace(`"positio
 test("a receipt that shows its true position is taken", () =>
   assert.equal(verifyReceipt(genesis, showing(`${position}`)).position, position));
 
+test("a receipt in JSON is taken as bytes too", () =>
+  assert.equal(verifyReceipt(genesis, new TextEncoder().encode(showing(`${position}`))).position, position));
+
 for (const text of [`${position - 1}.99999999999999999`, `${position}0000e-4`, `${position},"__proto__":{}`]) {
   test(`a receipt that shows the position ${text} is refused`, () =>
     assert.throws(() => verifyReceipt(genesis, showing(text)), { code: "bad_receipt" }));

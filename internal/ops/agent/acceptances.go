@@ -5,7 +5,6 @@ import (
 	"io/fs"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 )
 
 // An acceptor is the record of which request accepted an offer. Only that one is ever answered with 200.
@@ -14,10 +13,10 @@ type acceptor struct {
 }
 
 // errAcceptedBefore refuses a second acceptance.
-var errAcceptedBefore = client.ErrReplayed.Errorf("another request has accepted this offer, which counts once; repeat that one for its outcome")
+var errAcceptedBefore = client.ErrReplayed.Errorf("another request is accepting this offer, which counts once; repeat that one for the outcome")
 
 // claim makes a key the one under which an offer is accepted, or returns errAcceptedBefore. The claim of
-// a request that was withdrawn, or failed unsent, has lapsed. The caller holds a.accepting until it has queued its request.
+// a request that was withdrawn, or failed unsent, has lapsed. The caller holds both of its locks until it has queued its request.
 func (a *Agent) claim(reference, key string) error {
 	name := answerName("acceptor", reference)
 	var first acceptor
@@ -26,17 +25,42 @@ func (a *Agent) claim(reference, key string) error {
 	fate, _ := a.outbox.Fate(reference) // after the queue, which an entry leaves once it is saved
 	switch {
 	case err == nil && key != "" && first.Key == key:
-		return nil
+		return a.bindKey(key, reference)
 	case fate == client.Unsent && !queued:
 	case unclaimed && fate == client.InDoubt && !queued: // another program began it
+	case unclaimed && key != "" && a.outbox.Recovered(reference): // the claim was lost with the slip
 	case (unclaimed || errors.Is(err, errDamaged)) && a.answers.has("accept", key, reference):
 	case err == nil || unclaimed || errors.Is(err, errDamaged):
 		return errAcceptedBefore
 	default:
 		return err
 	}
-	if _, err := a.answers.once("accept", key, reference, func() (*deal.Offer, error) { return nil, nil }); err != nil {
+	if err := a.bindKey(key, reference); err != nil {
 		return err
 	}
 	return a.answers.replace(name, acceptor{key})
+}
+
+func (a *Agent) acceptedWithNoKey(reference string) bool {
+	var first acceptor
+	return a.answers.read(answerName("acceptor", reference), &first) == nil && first.Key == ""
+}
+
+// bindKey gives a key to the acceptance of one offer. It is free again if that was withdrawn, or failed unsent.
+func (a *Agent) bindKey(key, reference string) error {
+	if key == "" {
+		return nil
+	}
+	name := answerName("accept", key)
+	var first answer
+	switch err := a.answers.read(name, &first); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged):
+	case err != nil:
+		return err
+	case first.Request == fingerprint(reference):
+		return nil
+	case first.Reference == "" || a.queue.waits(first.Reference) || a.mayBeSaved(first.Reference):
+		return errKeyTaken(key)
+	}
+	return a.answers.replace(name, answer{Request: fingerprint(reference), Reference: reference})
 }

@@ -49,6 +49,7 @@ type Agent struct {
 	unlock  func()
 
 	accepting namedLocks // by an offer's reference
+	binding   namedLocks // by an acceptance's key; taken second
 }
 
 // Open loads a profile, and makes its token if there is none. It needs no network.

@@ -16,6 +16,8 @@ type answers struct{ records }
 type answer struct {
 	Request string      `json:"request"` // a fingerprint
 	Offer   *deal.Offer `json:"offer,omitempty"`
+
+	Reference string `json:"reference,omitempty"` // of the offer that it accepts
 }
 
 func answerName(operation, key string) string { return fingerprint([]string{operation, key}) }
@@ -33,7 +35,7 @@ func (s answers) once(operation, key string, request any, propose func() (*deal.
 		var offer *deal.Offer
 		offer, err = propose()
 		if err == nil {
-			err = s.create(name, answer{asked, offer})
+			err = s.create(name, answer{Request: asked, Offer: offer})
 		}
 		if !errors.Is(err, fs.ErrExist) {
 			return offer, err
@@ -56,5 +58,5 @@ func (s answers) has(operation, key string, request any) bool {
 }
 
 func errKeyTaken(key string) error {
-	return client.ErrReplayed.Errorf("the Idempotency-Key %q belongs to a different request, which stands; give each its own", key)
+	return client.ErrReplayed.Errorf("the Idempotency-Key %q belongs to a different request; give each its own", key)
 }

@@ -95,16 +95,22 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 		return nil, err
 	}
 	until := in.until()
-	checking, cancel := context.WithDeadline(ctx, until)
+	checking, cancel := context.WithTimeout(ctx, leastLookup)
 	defer cancel()
-	if err := a.unlessAwaitingDecree(deal.CheckAcceptable(checking, a.outbox, offer)); client.IsFinal(err) {
-		return nil, err
-	}
 	r := &request{OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker}, mustMarshal(offer)}
-	_, _ = a.outbox.LearnFate(checking, r.Key) // out of the ledger's reach, the request is queued all the same
+	if !a.queue.waits(r.Key) { // or else that entry's outcome is the answer
+		if err := a.unlessAwaitingDecree(deal.CheckAcceptable(checking, a.outbox, offer)); client.IsFinal(err) {
+			return nil, err
+		}
+		if a.mayBeSaved(r.Key) {
+			_, _ = a.outbox.LearnFate(checking, r.Key) // out of the ledger's reach, the request is queued all the same
+		}
+	}
 	e, err := a.enqueueAcceptance(r, in.Key)
 	if fate, _ := a.outbox.Fate(r.Key); err == errAcceptedBefore && fate == client.Saved {
 		return outcomeOf(a.await(ctx, r, nil, until)) // deal.Accept says why this one adds nothing
+	} else if queued := a.queue.queuedAs(r.Key); err == errAcceptedBefore && in.Key == "" && queued != nil && a.acceptedWithNoKey(r.Key) {
+		return outcomeOf(nil, queued, nil) // it may be the same caller
 	} else if err != nil {
 		return nil, err
 	}
@@ -117,6 +123,7 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 
 func (a *Agent) enqueueAcceptance(r *request, key string) (*entry, error) {
 	defer a.accepting.lock(r.Key)()
+	defer a.binding.lock(key)()
 	if err := a.claim(r.Key, key); err != nil {
 		return nil, err
 	}

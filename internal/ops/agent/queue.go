@@ -56,8 +56,9 @@ type entry struct {
 	OutboxEntry
 	content string
 
-	interrupt   func() // ends the running attempt and waits for it; nil if none runs
-	withdrawals int    // under way; no attempt starts meanwhile
+	interrupt   func()    // ends the running attempt and waits for it; nil if none runs
+	withdrawals int       // under way; no attempt starts meanwhile
+	newUntil    time.Time // if it has had no attempt, it may pass the backlog until then
 
 	done    chan struct{} // closed once the outcome below is set
 	receipt *client.Receipt
@@ -134,11 +135,16 @@ func (l *namedLocks) lock(name string) (unlock func()) {
 func (q *queue) lockFile(ticket string) (unlock func()) { return q.fileLocks.lock(ticket) }
 
 // waits reports whether a request is queued under a key.
-func (q *queue) waits(key string) bool {
+func (q *queue) waits(key string) bool { return q.queuedAs(key) != nil }
+
+// queuedAs describes the request that is queued under a key, or returns nil.
+func (q *queue) queuedAs(key string) *OutboxEntry {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	e := q.entries[fingerprint(key)]
-	return e != nil && e.State == stateQueued
+	if e := q.entries[fingerprint(key)]; e != nil && e.State == stateQueued {
+		return new(e.OutboxEntry)
+	}
+	return nil
 }
 
 // add makes a request durable and schedules it. A repeat of one that is queued
@@ -220,12 +226,15 @@ func (q *queue) discard(e *entry) error {
 	defer q.lockFile(e.Ticket)()
 	q.mu.Lock()
 	current, queued := q.entries[e.Ticket] == e, e.State == stateQueued
+	damaged := e.Error != nil && e.Error.Code == errDamaged
 	q.mu.Unlock()
 	switch {
 	case !current:
 		return errNoEntry
 	case queued && q.sender.mayBeSaved(e.Key):
 		return errInDoubt.Errorf("a gateway may have this trade and can still save it, so it stays queued")
+	case damaged && (e.Key == "" || q.sender.mayBeSaved(e.Key)):
+		return errInDoubt.Errorf("this trade may be saved; repeat its request under the same Idempotency-Key, or else stop the agent and remove %s", q.files.path(e.Ticket))
 	}
 	if err := q.files.remove(e.Ticket); err != nil {
 		return err

@@ -156,6 +156,46 @@ func TestAnOutageLeavesTwoAttemptsWaitingAndDelaysNoLaterTrade(t *testing.T) {
 	})
 }
 
+func TestNewTradesThatComeTogetherPassTheBacklog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newFakeLedger()
+		l.refusal = client.ErrUnavailable
+		q, _ := startQueue(t, t.TempDir(), l)
+		for i := range 20 {
+			add(t, q, fmt.Sprint(i))
+		}
+		synctest.Wait()
+		l.refusal = nil
+		close(l.up)
+		for i := range 5 {
+			add(t, q, fmt.Sprint("new ", i))
+		}
+		time.Sleep(time.Second)
+		for i := range 5 {
+			if q.waits(fmt.Sprint("new ", i)) {
+				t.Errorf("new trade %d waits behind the backlog", i)
+			}
+		}
+	})
+}
+
+func TestABurstRunsNoMoreAttemptsThanCanSend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newFakeLedger()
+		q, _ := startQueue(t, t.TempDir(), l)
+		for i := range 3 * maxSending {
+			add(t, q, fmt.Sprint(i))
+		}
+		synctest.Wait()
+		running := q.first
+		close(l.up)
+		time.Sleep(2 * time.Second)
+		if left := len(q.list()); running > maxSending || left > 0 {
+			t.Errorf("%d attempts ran at once, and %d trades are left", running, left)
+		}
+	})
+}
+
 func TestOnlyWhatWasNeverSentCanBeWithdrawn(t *testing.T) {
 	for drafted, want := range map[bool]client.Code{false: "", true: errInDoubt} {
 		bubble.Test(t, func(t *testing.T) {
@@ -222,6 +262,9 @@ func TestADamagedEntryIsListedAndNeverSent(t *testing.T) {
 		time.Sleep(time.Hour)
 		if list := q.list(); len(list) != 2 || list[0].Error.Code != errDamaged || list[1].Error.Code != errDamaged {
 			t.Errorf("the outbox lists %+v", list)
+		}
+		if err := q.withdraw(fingerprint("while stopped")); !errors.Is(err, errInDoubt) {
+			t.Errorf("withdrawing an entry of unknown fate gives %v", err)
 		}
 		_, _, err := q.await(t.Context(), add(t, q, "while stopped"))
 		stop()

@@ -62,12 +62,32 @@ func (s *schedule) wake() {
 func (q *queue) admit(e *entry) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.failures > 0 && q.first > 0 || e.withdrawals > 0 || q.ctx.Err() != nil {
+	if q.failures > 0 && q.first > 0 || q.first >= maxSending || e.withdrawals > 0 || q.ctx.Err() != nil {
+		e.newUntil = time.Now().Add(firstAttemptTimeout)
 		q.backlog = append(q.backlog, e)
 		q.wake()
 		return
 	}
 	q.launch(e, firstAttemptTimeout, &q.first)
+}
+
+// launchNew gives their first attempts to the entries that admit has lately put off, while the ledger serves. The caller holds mu.
+func (q *queue) launchNew() {
+	for now := time.Now(); q.failures == 0 && q.first < maxSending && q.ctx.Err() == nil; {
+		i := slices.IndexFunc(q.backlog, func(e *entry) bool { return now.Before(e.newUntil) && e.withdrawals == 0 })
+		if i < 0 {
+			return
+		}
+		q.launch(q.backlog[i], firstAttemptTimeout, &q.first)
+		q.backlog = slices.Delete(q.backlog, i, i+1)
+	}
+}
+
+// stalled reports whether an attempt has failed since the last receipt.
+func (q *queue) stalled() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.failures > 0
 }
 
 // drain pauses before each attempt, the first too, because agents start together after a power cut.
@@ -121,6 +141,7 @@ func (q *queue) launch(e *entry, timeout time.Duration, count *int) {
 		<-ended
 	}
 	*count++
+	e.newUntil = time.Time{}
 	q.running.Go(func() {
 		defer close(ended)
 		defer cancel()
@@ -135,6 +156,7 @@ func (q *queue) launch(e *entry, timeout time.Duration, count *int) {
 		if setback != nil && ctx.Err() != context.Canceled {
 			q.noteFailure(e, setback)
 		}
+		q.launchNew()
 		q.wake()
 	})
 }
@@ -182,7 +204,7 @@ func (q *queue) attempt(ctx context.Context, e *entry) (setback error) {
 	case err == nil, receipt != nil && errors.Is(err, client.ErrReplayed): // an offer that was accepted before
 		q.finish(e, receipt, err)
 		return nil
-	case client.IsFinal(err):
+	case client.IsFinal(err), errors.Is(err, errDamaged): // no further attempt mends damage, and its entry stays in doubt
 		return q.fail(e, r.Body, receipt, err)
 	}
 	return err

@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"net/http"
 	"time"
@@ -12,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/code"
 )
 
 const (
@@ -75,20 +74,30 @@ type saveInput struct {
 }
 
 func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
-	r := &request{OutboxEntry{Key: cmp.Or(in.Key, rand.Text()), Kind: kindTrade, To: in.To}, in.RawBody}
+	r := &request{OutboxEntry{Kind: kindTrade, To: in.To}, in.RawBody}
+	var err error
+	if r.Key, err = a.referenceOf(ctx, r, in.Key); err != nil {
+		return nil, err
+	}
 	e, err := a.enqueue(r)
 	if err != nil {
 		return nil, err
 	}
-	return outcomeOf(a.await(ctx, r, e, in.until()))
+	receipt, queued, err := a.await(ctx, r, e, in.until())
+	a.noteAnswer(r, in.Key, queued != nil, receipt != nil || client.IsFinal(err))
+	return outcomeOf(receipt, queued, err)
 }
 
-// enqueue returns a request's entry, or nil if its key's trade is saved already.
+// enqueue returns a request's entry, or nil if its key's trade is to be answered for without one.
 func (a *Agent) enqueue(r *request) (*entry, error) {
 	if fate, _ := a.outbox.Fate(r.Key); fate == client.Saved {
 		return nil, nil
 	}
-	return a.queue.add(r)
+	e, err := a.queue.add(r)
+	if err != nil && !client.IsFinal(err) && a.mayBeSaved(r.Key) {
+		return nil, nil // the queue has no room, but to say so would be to say that nothing was sent
+	}
+	return e, err
 }
 
 // leastLookup is the time that fetching a saved trade's receipt gets, however short the caller's wait.
@@ -102,10 +111,11 @@ func (a *Agent) await(ctx context.Context, r *request, e *entry, until time.Time
 	}
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
+	stepAside(ctx, e.done, a.queue.stalled, cancel)
 	return a.queue.await(ctx, e)
 }
 
-// repeat answers a request whose key's trade is saved. If the receipt is out of reach, the error still names the trade.
+// repeat answers a request whose key's trade is saved, or may be. If the receipt is out of reach, the error still names the trade.
 func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (*client.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -114,6 +124,8 @@ func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (
 		p := *problemOf(err)
 		p.SavedAs = &id
 		return nil, &p
+	} else if err != nil && problemOf(err).Code == code.NoRoom {
+		err = client.ErrUnavailable.Errorf("the trade may be saved, and the agent has no room to find out (%v)", err)
 	}
 	return receipt, err
 }
@@ -159,8 +171,8 @@ func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, 
 }
 
 func (a *Agent) mayBeSaved(key string) bool {
-	fate, _ := a.outbox.Fate(key)
-	return fate != client.Unsent
+	mayBe, _ := a.outbox.Has(key)
+	return mayBe
 }
 
 // An Outbox lists entries, the oldest first.

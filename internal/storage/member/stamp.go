@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/storage/plain"
@@ -22,7 +25,8 @@ const stampFile = "stamp"
 type Stamp struct {
 	State    OutboxState
 	Key      sign.PublicKey // the member's, or zero if that is not recorded yet
-	Position uint64         // the outbox has missed no trade up to this one
+	Position uint64         // of its latest receipt or search; a search that nobody asked for begins after it
+	Searched uint64         // searches have proven that the outbox lacks no trade up to this position; no receipt moves it
 }
 
 // An OutboxState says whether an outbox may have missed trades after its stamp's position.
@@ -36,10 +40,16 @@ const (
 
 // A stampRecord is a Stamp as it is stored. It is overwritten in place, which keeps the file's identity.
 type stampRecord struct {
-	Stamp
+	State       OutboxState
+	Key         sign.PublicKey
+	Position    uint64
 	NotPosition uint64 // the complement of Position, which shows damage or a torn read
 	File        uint64 // the identity of the file that it was written to
+
+	Searched, NotSearched uint64 // the stamps of e4252846 end before these
 }
+
+const searchedSize = 16
 
 // MakeOutbox makes an outbox's folder if need be, and stamps one that may stand in for a lost one.
 func MakeOutbox(dir string) error {
@@ -57,7 +67,10 @@ func MakeOutbox(dir string) error {
 	case err != nil:
 		return err
 	case missing && ofProfile: // A profile is created with its outbox.
-		return Stamp{State: Restored}.Write(dir)
+		if err = (Stamp{State: Restored}).Write(dir); err != nil {
+			_ = os.Remove(dir) // an empty folder would pass for a new one, as an empty stamp does not
+		}
+		return err
 	case missing || empty && ofProfile:
 		return Stamp{State: ProbablyNew}.Write(dir)
 	}
@@ -77,30 +90,62 @@ func checkNotEmpty(dir string) error {
 
 // ReadStamp returns an outbox's stamp. An outbox with none, as 8315baf left them, counts as complete.
 func ReadStamp(dir string) (Stamp, error) {
-	var r stampRecord
 	f, err := os.Open(filepath.Join(dir, stampFile))
-	if err == nil {
-		defer f.Close()
-		err = binary.Read(f, binary.BigEndian, &r)
-	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist) || err == io.EOF:
+	if errors.Is(err, fs.ErrNotExist) {
 		return Stamp{State: Complete}, nil
-	case err == io.ErrUnexpectedEOF:
-		return Stamp{State: Restored}, nil
-	case err != nil:
+	} else if err != nil {
 		return Stamp{}, err
 	}
-	if r.File != plain.Identity(f) {
-		r.State = Restored
-		if _, err := os.Stat(positionPath(dir, r.Position)); err != nil {
-			r.Position = 0
-		}
+	defer f.Close()
+	r, err := readRecord(f)
+	if err != nil {
+		return Stamp{}, err
 	}
+	if r.File != plain.Identity(f) || r.State > ProbablyNew {
+		r.State = Restored
+	}
+	if _, err := os.Stat(positionPath(dir, r.Position)); err != nil && r.Position > 0 {
+		// A snapshot of hard links shares the stamp, which so moves on without its slips.
+		listed := slices.Max(append(listedPositions(dir), 0))
+		if listed > 0 && listed < r.Position {
+			r.State = Restored
+		}
+		r.Position = min(r.Position, listed)
+	}
+	return Stamp{r.State, r.Key, r.Position, min(r.Searched, r.Position)}, nil
+}
+
+// readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.
+func readRecord(f *os.File) (r stampRecord, _ error) {
+	data := make([]byte, binary.Size(r))
+	n, err := f.ReadAt(data, 0)
+	if err != nil && err != io.EOF {
+		return r, err
+	} else if n < len(data)-searchedSize {
+		return r, nil
+	}
+	_, err = binary.Decode(data, binary.BigEndian, &r)
 	if r.NotPosition != ^r.Position {
 		r.Position = 0
 	}
-	return r.Stamp, nil
+	if n == len(data)-searchedSize {
+		r.Searched = r.Position
+	} else if r.NotSearched != ^r.Searched {
+		r.Searched = 0
+	}
+	return r, err
+}
+
+// listedPositions returns the positions that have a file in an outbox.
+func listedPositions(dir string) (positions []uint64) {
+	files, _ := os.ReadDir(dir) // fewer positions only make a search read more
+	for _, f := range files {
+		number, named := strings.CutPrefix(f.Name(), stampFile+"-")
+		if position, err := strconv.ParseUint(number, 10, 64); named && err == nil {
+			positions = append(positions, position)
+		}
+	}
+	return positions
 }
 
 // positionPath names the empty file that vouches for a stamp's position in a copy of the outbox. A backup lists the
@@ -117,12 +162,15 @@ func movePosition(dir string, from, to uint64) error {
 	}
 	err := os.Rename(old, positionPath(dir, to))
 	if errors.Is(err, fs.ErrNotExist) {
+		for _, stale := range listedPositions(dir) {
+			_ = os.Remove(positionPath(dir, stale)) // another writer may have renamed it
+		}
 		return os.WriteFile(positionPath(dir, to), nil, 0o600)
 	}
 	return err
 }
 
-// Write stores the stamp in an outbox. A complete one is not synced, since an earlier stamp only makes a recovery read more.
+// Write stores the stamp in an outbox. One that stays complete is not synced, since an earlier stamp only makes a recovery read more.
 func (s Stamp) Write(dir string) error {
 	path := filepath.Join(dir, stampFile)
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
@@ -131,16 +179,15 @@ func (s Stamp) Write(dir string) error {
 	}
 	// Two writers at once would leave a position's file behind. A stamp that another is advancing is good enough.
 	busy := errors.Is(plain.TryLock(f), plain.ErrLocked)
-	var old stampRecord
-	_ = binary.Read(io.NewSectionReader(f, 0, int64(binary.Size(old))), binary.BigEndian, &old) // a new file is empty
+	old, _ := readRecord(f) // one that cannot be read is replaced
 	if busy && s.State == Complete && old.State == Complete && old.File == plain.Identity(f) {
 		return f.Close()
 	}
 	err = movePosition(dir, old.Position, s.Position)
 	if err == nil {
-		err = binary.Write(f, binary.BigEndian, stampRecord{s, ^s.Position, plain.Identity(f)})
+		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f), s.Searched, ^s.Searched})
 	}
-	if err == nil && s.State != Complete {
+	if err == nil && (s.State != Complete || old.State != Complete) {
 		err = errors.Join(f.Sync(), plain.SyncName(path))
 	}
 	return errors.Join(err, f.Close())

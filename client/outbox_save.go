@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/sale"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+// errPassedOn says that a trade binds nobody, and that its reference has another draft by now.
+var errPassedOn = errors.New("the reference has passed to another draft")
+
+// dropWait is the longest that the receipt of a trade that binds waits for its slip's lock.
+const dropWait = 2 * time.Second
+
+// save returns the receipt of a slip's trade between two addresses, with the error of Binds.
+func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
+	receipt, err := o.receipt(ctx, path, s, from, to)
+	if err != nil {
+		return nil, err
+	}
+	o.advanceStamp(receipt.Position)
+	err = o.member.binds(ctx, receipt, from, to)
+	if err == nil {
+		err = sale.CheckBody(s.body, from.Sign, to.Sign) // 8315baf made drafts without this check
+	}
+	// The draft stays until there is a verdict, so that a later Flush can give it.
+	if s.Draft != nil && !errors.Is(err, code.StaleRoster) {
+		// If this fails the draft stays, and saving it again gives the same receipt.
+		dropping := ctx
+		if err == nil { // the draft of a trade that does not bind must go, or its reference may yet be passed on
+			var cancel context.CancelFunc
+			dropping, cancel = context.WithTimeout(ctx, dropWait)
+			defer cancel()
+		}
+		s.repeated, _ = o.dropDraft(dropping, path, s)
+	}
+	// A retry may have passed the reference to a new draft while this one was in flight. That one
+	// may bind, so the caller must not be told to make the trade again. No slip is passed on without its draft.
+	if errors.Is(err, code.UnknownMember) {
+		if now, _ := o.load(path); now != nil && now.ID != s.ID {
+			return nil, errPassedOn
+		}
+	}
+	return receipt, err
+}
+
+// receipt has a slip's trade saved, unless it is already, or the keys of either party have been retired.
+func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
+	m := o.member
+	if s.Draft == nil {
+		return m.Lookup(ctx, s.ID) // no grace: it is saved, and who denies that lies
+	}
+	// Whoever wrote the slip may have crashed before it was durable.
+	if err := plain.SyncDir(o.dir); err != nil {
+		return nil, fmt.Errorf("syncing the outbox: %w", err)
+	}
+	// A draft that was kept may be of any age, and a thief may hold its counterparty's keys by now.
+	if !s.fresh && m.ledger.followsRoster() {
+		receipt, err := m.learnRosterOrReceipt(ctx, s.ID)
+		if err != nil {
+			return nil, s.pending(err)
+		} else if receipt != nil {
+			return receipt, nil
+		}
+	}
+	if retired := m.ledger.checkNotRetired(from, to); retired != nil {
+		return o.receiptOfRetired(ctx, s, retired)
+	}
+	if err := o.yieldToRecovered(ctx, path, s); err == errPassedOn {
+		return nil, err
+	} else if err != nil {
+		return nil, s.pending(err)
+	}
+	return m.Save(ctx, s.draft())
+}
+
+// yieldToRecovered returns errPassedOn if the ledger has the reference's trade already, and the draft was made by an outbox that had lost it.
+func (o *Outbox) yieldToRecovered(ctx context.Context, path string, s *slip) error {
+	if err := o.catchUp(ctx); err != nil && !errors.Is(err, code.BadConfig) { // that refuses only new references
+		return err
+	}
+	mark := o.member.markIn(&s.Draft.Trade)
+	if mark == nil {
+		return nil
+	}
+	saved, err := o.load(o.markedPath(*mark))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case saved.ID == s.ID || !s.fresh && saved.Trade != o.summary(o.authorOf(s), saved.ID, s.Draft.To, s.Draft.Body):
+		return nil
+	}
+	_, err = o.replace(ctx, path, s.ID, wire.Marshal(saved))
+	return cmp.Or(err, errPassedOn)
+}
+
+// receiptOfRetired returns the receipt of a draft that names retired keys, or that refusal if it is not saved.
+func (o *Outbox) receiptOfRetired(ctx context.Context, s *slip, retired error) (*Receipt, error) {
+	m := o.member
+	// The absence is proven after the retirement, so any block that saves the trade comes after it too.
+	receipt, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*Receipt, error) {
+		return m.confirmedAt(ctx, g, s.ID)
+	})
+	if err != nil {
+		return nil, s.pending(err)
+	} else if receipt == nil {
+		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", retired, s.ID)
+	}
+	return receipt, nil
+}
+
+// dropDraft removes a saved trade's draft from its slip. While the trade was being
+// saved, its reference may have been forgotten and given to another, whose slip must stay.
+func (o *Outbox) dropDraft(ctx context.Context, path string, s *slip) (already bool, _ error) {
+	return o.replace(ctx, path, s.ID, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+}

@@ -1,0 +1,217 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+)
+
+// order has a new process save a trade with bob.
+func (g *grid) order(profile, reference string, body []byte) *client.Receipt {
+	g.t.Helper()
+	_, o := g.start(profile)
+	receipt, err := o.SubmitTo(within(g.t, ample), reference, "bob", always(body))
+	g.must(err)
+	return receipt
+}
+
+func (g *grid) retryGives(profile string, first *client.Receipt) {
+	g.t.Helper()
+	if g.order(profile, "order", body).ID != first.ID {
+		g.t.Error("the retry made a second trade")
+	}
+}
+
+func (g *grid) recoverOutbox(profile string) {
+	_, o := g.start(profile)
+	_, err := o.Recover(within(g.t, ample), 0)
+	g.must(err)
+}
+
+// rolledBack returns a profile whose outbox is as it was before the trade "order", with the very same stamp, as in a disk image.
+func (g *grid) rolledBack() (profile string, lost *client.Receipt) {
+	profile = g.install(1)
+	g.order(profile, "earlier", []byte("earlier"))
+	image := g.backUp(profile)
+	lost = g.order(profile, "order", body)
+	files, err := filepath.Glob(filepath.Join(profile, "outbox", `*[.\-]*`))
+	g.must(err)
+	for _, path := range files {
+		g.must(os.Remove(path))
+	}
+	g.must(exec.Command("cp", "-r", filepath.Join(image, "outbox"), profile).Run())
+	return profile, lost
+}
+
+func TestARestoredDiskImageDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.retryGives(g.rolledBack())
+
+	g = newGrid(t)
+	profile, first := g.rolledBack()
+	_, o := g.start(profile)
+	if again, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil || again.ID != first.ID {
+		t.Errorf("a retry by address made a second trade, or failed: %v", err)
+	}
+}
+
+func TestARestoredDiskImageDoublesNothingOnALongLedger(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 316, `made a second trade`, func(t *testing.T) {
+		g := newGrid(t)
+		profile, first := g.rolledBack()
+		_, o := g.start(profile)
+		o.LimitScan(0)
+		if again, _ := o.SubmitTo(within(t, ample), "order", "bob", always(body)); again != nil && again.ID != first.ID {
+			t.Error("the retry made a second trade")
+		}
+	})
+}
+
+func TestAReceiptHidesNoGapFromRecover(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, first := g.rolledBack()
+	_, o := g.start(profile)
+	o.LimitScan(0)
+	_, err := o.SubmitTo(within(t, ample), "next", "bob", always(body))
+	g.must(err)
+	g.recoverOutbox(profile)
+	g.retryGives(profile, first)
+}
+
+func TestASnapshotOfHardLinksDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, snapshot := g.install(1), filepath.Join(t.TempDir(), "snapshot")
+	g.order(profile, "earlier", body)
+	g.must(exec.Command("cp", "-al", profile, snapshot).Run())
+	g.retryGives(snapshot, g.order(profile, "order", body))
+}
+
+func TestAnEmptiedOutboxDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	dir := filepath.Join(profile, "outbox")
+	_, o := g.start(profile)
+	var first *client.Receipt
+	for range 2 {
+		var err error
+		if first, err = o.SubmitTo(within(t, ample), "order", "bob", always(body)); err != nil || first.Position != 1 {
+			t.Fatalf("a running outbox made a second trade, or failed: %v", err)
+		}
+		g.must(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
+	}
+	g.must(os.WriteFile(filepath.Join(dir, "stamp"), nil, 0o600)) // as a full disk leaves it
+	g.retryGives(profile, first)
+}
+
+func TestARecoveredTradeThatBindsNobodyKeepsItsReference(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	restored := g.backUp(profile)
+	g.replaceKeys("bob", newBob)
+	_, o := g.start(profile)
+	o.Submit(ctx, "order", counterparty, body)
+	_, o = g.start(restored)
+	if r, err := o.SubmitTo(ctx, "order", "bob", always(body)); r == nil || r.Position != 1 || !errors.Is(err, client.ErrUnknownMember) {
+		t.Errorf("the retry does not get the first verdict: %v", err)
+	}
+}
+
+func TestARestoredSlipHidesNoLaterTradeOfItsReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", []byte("the day before"))
+	restored := g.backUp(profile)
+	_, o := g.start(profile)
+	g.must(o.Forget("order"))
+	g.recoverOutbox(profile) // which must not bring the reference back
+	g.retryGives(restored, g.order(profile, "order", body))
+}
+
+func TestAnUnaskedRecoveryKeepsATradeWithNoMarkAndNewerKeys(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	restored := g.backUp(profile)
+	g.replaceKeys("bob", newBob)
+	m, _ := g.start(profile)
+	_, err := m.Submit(ctx, addressOf(newBob), body)
+	g.must(err)
+	_, o := g.start(restored)
+	_, err = o.LearnFate(ctx, "another")
+	g.must(err, os.RemoveAll(filepath.Join(restored, "fetched-roster.json")))
+	_, o = g.start(restored)
+	if _, err := o.SubmitTo(ctx, "order", "bob", always(body)); !errors.Is(err, client.ErrReplayed) {
+		t.Errorf("the same trade gives %v", err)
+	}
+}
+
+func TestATradeThatReturnsFromAWriteOffGetsItsReferenceBack(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	first := g.order(profile, "order", body)
+	slip, _ := onlySlip(t, filepath.Join(profile, "outbox"))
+	unread := filepath.Join(profile, "outbox", "recovered", "unread")
+	g.must(os.Remove(slip), os.MkdirAll(unread, 0o700), os.WriteFile(filepath.Join(unread, first.ID.String()), nil, 0o600))
+	g.retryGives(profile, first)
+}
+
+func TestARetryLearnsOfANewAuthority(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.replaceKeys("carl", 20)
+	first := g.order(profile, "order", body)
+	g.must(os.Remove(filepath.Join(profile, "fetched-roster.json")))
+	g.retireAuthority()
+	g.bad.roster.Store(g.inForce)
+	g.retryGives(profile, first)
+}
+
+func TestAnAuthorThatIsRetiredInFlightGetsItsVerdict(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 318, `the verdict is stale_roster`, func(t *testing.T) {
+		g := newGrid(t)
+		m, _ := g.start(g.install(1))
+		g.replaceKeys("ann", newAnn)
+		v := vice{gate: func(_ context.Context, procedure string) error {
+			if procedure == api.GatewayServiceRosterProcedure || procedure == api.GatewayServiceTipProcedure {
+				return client.ErrUnknownMember
+			}
+			return nil
+		}}
+		g.bad.set(v)
+		g.good.set(v)
+		if _, err := m.Submit(within(t, ample), counterparty, body); client.CodeOf(err) != client.ErrUnknownMember {
+			t.Errorf("the verdict is %v", err)
+		}
+	})
+}
+
+func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 317, `saved for a retired key`, func(t *testing.T) {
+		g := newGrid(t)
+		m, _ := g.start(g.install(1))
+		draft, err := m.Prepare(counterparty, body)
+		g.must(err)
+		g.replaceKeys("bob", newBob)
+		if _, err := m.Save(within(t, ample), draft); err == nil {
+			t.Error("the trade was saved for a retired key")
+		}
+	})
+}
