@@ -80,6 +80,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [costs-of-4e1e733](costs-of-4e1e733.md) | That commit's workloads on the grid, its costs by role, and other systems. |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since e4252846 cost the main job. |
 | **Checking and attacking** | |
+| [open-finds](open-finds.md) | Faults that testers have shown, and that have no number or test yet. |
 | [unsteady-tests](unsteady-tests.md) | Why five tests failed now and then. |
 | [refused-work](refused-work.md) | What was kept of the work that those failures held back. |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
@@ -126,6 +127,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
 | [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
+| [fate-of-a-reference](fate-of-a-reference.md) | One judge of what became of a reference. |
 | [period-ends](period-ends.md) | Ending a period on the dealers' evidence. |
 | [proven-tables](proven-tables.md) | How the office proves its tables at each answer. |
 | [settlement-files](settlement-files.md) | Keeping a settlement's file whole, and of one ledger. |
