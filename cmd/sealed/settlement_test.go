@@ -100,6 +100,13 @@ func submitByAddress() {
 	card, _ := m.Ledger().Roster().ByName(name)
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
+	// A process sends nothing before a quorum has shown that its outbox was not rolled back.
+	_, err = outbox.LearnFate(ctx, reference)
+	must(err)
+	must(os.WriteFile("checked", nil, 0o600))
+	for _, err = os.Stat("checked"); err == nil && ctx.Err() == nil; _, err = os.Stat("checked") { // until the script removes it
+		time.Sleep(10 * time.Millisecond)
+	}
 	_, err = outbox.Submit(ctx, reference, card.Address, body)
 	must(err)
 }
