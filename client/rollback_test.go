@@ -172,6 +172,10 @@ func TestATradeThatReturnsFromAWriteOffGetsItsReferenceBack(t *testing.T) {
 
 func TestARetryLearnsOfANewAuthority(t *testing.T) {
 	t.Parallel()
+	knownbug.Fails(t, 314, `stale_roster`, retryAfterANewAuthority)
+}
+
+func retryAfterANewAuthority(t *testing.T) {
 	g := newGrid(t)
 	profile := g.install(1)
 	g.replaceKeys("carl", 20)

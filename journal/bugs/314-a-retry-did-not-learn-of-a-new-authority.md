@@ -1,6 +1,6 @@
 # 314. After the authority was replaced, a retry never got its verdict
 
-**Status: fixed.**
+**Status: open.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -8,8 +8,6 @@
 
 **Cause.** A look-up in the pinned epoch learnt of no later committee, so the heirs' roster was refused.
 
-**Fix.** In Go, a call that has waited 2 s for a roster proves the tip once. TypeScript is unchanged.
+**Tried, and undone.** A call that had waited 2 s for a roster proved the tip once. That cured it, but on the slowest link with twelve gateways the roster then never came in 36 runs of 96 of `TestARosterCrossesTheSlowestLinkFromManyGateways`. The proof's hedges probably fill the link. Untried: prove the tip only once a whole roster has been refused.
 
-**Cost.** One shared proof for such calls.
-
-**Tests.** `TestARetryLearnsOfANewAuthority`.
+**Tests.** `TestARetryLearnsOfANewAuthority` is expected to fail.

@@ -1,6 +1,6 @@
 # 318. An author that is retired in flight gets no verdict
 
-**Status: fixed in part.**
+**Status: open.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -8,8 +8,6 @@
 
 **Cause.** The verdict needs the roster that retires the author, which gateways refuse to that key.
 
-**Fix.** In Go the wait ends after about 2 s if every gateway refuses the member, and says so. The code stays `stale_roster`, since their word does not prove that the trade is void. For a verdict they must serve a retired key the roster up to its retirement.
-
-**Cost.** None.
+**Tried, and undone.** [The proof of the tip for 314](314-a-retry-did-not-learn-of-a-new-authority.md) also ended this wait. For a verdict, gateways must serve a retired key the roster up to its retirement.
 
 **Tests.** `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict` is expected to fail.
