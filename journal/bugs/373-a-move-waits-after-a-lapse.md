@@ -1,13 +1,15 @@
-# 373. After a lapsed draw, a moved dealer stays cut off for 15 minutes
+# 373. After a lapsed draw, a moved dealer stayed cut off for 15 minutes
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model.
 
-**How it shows.** A draw lapsed, and a dealer was then moved by decree. No renewal came, so the gateways went on dialling its old address.
+**How it showed.** A draw lapsed, and a dealer was then moved by decree. No renewal came, so the gateways went on dialling its old address.
 
-**Cause.** `renewalDue` waits after any lapse, even one from before the move.
+**Cause.** `renewalDue` waited after any lapse, even one from before the move.
 
-**Why it is open.** Each move should allow one renewal at once. A renewal opens by a rule of the state machine, which every node applies to every block. Dealers of e4252846 would take a block that opens one sooner for invalid, and old blocks would replay to another state. So the rule can change only with a version 3 of the protocol. No code was tried. A `call-round` after the decree ends the wait.
+**Fix.** In [version 3](../urgent-renewals.md) a move opens a renewal at once even so, once in a round for each seat. A ledger that e4252846 founded needs `allow-version 3`.
 
-**Tests.** `TestAMoveAfterALapseBringsARenewal` is expected to fail. `TestAMoveBringsARenewal` is its control.
+**Cost.** A new kind of note, which earlier nodes cannot read.
+
+**Tests.** `TestRenewalsThatDoNotWait`, which shows the wait in version 2 too, and `TestAMoveBringsOneAttemptThoughThatLapses`.

@@ -1,13 +1,15 @@
-# 374. A stolen seat outlasts its node's reset
+# 374. A stolen seat outlasted its node's reset
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent reviewer, a model, who held P29 against the runbook.
 
-**How it shows.** After a reset the seat keeps the keys that the thief has, until the next handover. The true node asks for a renewal, which the ledger opens no sooner than 15 minutes after the last attempt.
+**How it showed.** After a reset the seat kept the keys that the thief had, until the next handover. The true node asked for a renewal, which the ledger opened no sooner than 15 minutes after the last attempt. Tests hid that by having the authority call a round.
 
-**Cause.** [Escrow](../escrow.md) rations renewals, so that liars can add no epoch.
+**Cause.** [Escrow](../escrow.md) made every request wait, so that liars could add no epoch.
 
-**Why it is open.** A renewal opens by a rule of the state machine, which every node applies to every block. Dealers of e4252846 would take a block that opens one sooner for invalid, and old blocks would replay to another state. So the rule can change only with a version 3 of the protocol. No code was tried. A renewal for each reset would also let any operator add epochs at will. A `call-round` evicts the thief at once.
+**Fix.** In [version 3](../urgent-renewals.md) the request of a dealer that has been reset opens a renewal at once. A ledger that e4252846 founded needs `allow-version 3`.
 
-**Tests.** `TestAResetEndsTheKeysOfItsSeat` is expected to fail.
+**Cost.** A new kind of note, which earlier nodes cannot read. Lying operators can add one epoch to a round for each seat that they hold. A seat's second reset in one round waits as before.
+
+**Tests.** `TestRenewalsThatDoNotWait` and `TestLyingOperatorsAddOneEpochEachAndDelayNoEviction`. `TestAFreshCopyRaisesTheAlarmAndTheResetEvictsIt`, `TestRunbook` and the lab's thief again do without the authority.

@@ -44,13 +44,6 @@ start $victim
 logged $victim 'locked out.*sealed operator reset'
 sealed operator reset --dir ${victim%-*} --config $(home $victim)/config.toml
 logged $victim 'the ledger lists this node.s key again'
-sealed authority propose call-round $ledger --out call.json # the node has lost its seat's keys
-for holder in ben cho; do sealed authority sign $ledger --key $holder/key call.json; done
-sealed authority apply $ledger call.json
-await says 'round +2'
-ready $victim
-dealers=($(nodes dealer))
-victim=${dealers[0]}
 ready $victim
 
 : A damaged disk

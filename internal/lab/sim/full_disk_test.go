@@ -331,7 +331,6 @@ func TestAGatewayWhoseBatchesWereNeverOrderedIsNotShutOut(t *testing.T) {
 		r := newHandoverRig(t, c)
 		must(t, r.save(time.Minute))
 		epoch := r.furthest().Status().Epoch
-		time.Sleep(15 * time.Minute) // what the quota makes a gateway take to strand so much
 		for _, p := range c.Nodes()[:2] {
 			strand(t, p, c.Gateways[0].Key)
 		}

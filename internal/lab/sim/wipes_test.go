@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
@@ -170,7 +171,7 @@ func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 }
 
 // In each epoch two dealers of seven fail. One loses its history and keeps its keys, and the other
-// loses its keys, for which the authority calls a round. The trade is over 100 blocks old.
+// loses its keys, for which it asks for a renewal. The trade is over 100 blocks old.
 func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T) {
 	t.Parallel()
 	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
@@ -187,8 +188,7 @@ func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T)
 					asker.Crash()
 					must(r.t, disk.Shred(asker.image.files, keyring.TwinPath(r.KeyPath(asker.Process), epoch)))
 					r.restartWithout(asker, "secrets-*")
-					r.callRound()
-					r.awaitReturn(epoch+1, held, 150*time.Second)
+					r.awaitReturn(epoch+1, held, handover.RenewalMs*time.Millisecond+150*time.Second)
 				}
 				renew()
 				for _, p := range r.Nodes()[:5] {

@@ -184,17 +184,20 @@ func TestAFreshCopyRaisesTheAlarmAndTheResetEvictsIt(t *testing.T) {
 	thief := c.startClone(victim, c.copyKeyFile(victim))
 	c.draw(c.except(victim)...)
 	c.until("been dealt a vault share", func(s *remote.StatusReply) bool { return s.Vault }, thief.Process)
+	stolen := c.state.Committee
 
 	c.must(c.Signal(syscall.SIGCONT, victim))
 	c.alarmed(victim)
 	c.obeyAlarm(victim)
-	c.alarmed()
-	c.draw(c.Nodes()...) // as the runbook advises
 	c.settle(c.Nodes()...)
+	c.alarmed()
 	sitting := c.state.Committee
+	if sitting.Round != stolen.Round || sitting.Epoch == stolen.Epoch {
+		t.Fatal("no renewal followed the reset")
+	}
 	c.until("been evicted", func(s *remote.StatusReply) bool { return s.Epoch == sitting.Epoch && s.LockedOut }, thief.Process)
 	if secretsIn(keyring.New(keyring.On(disk.OS, thief.data, thief.key)), sitting.Epoch) != nil {
-		t.Error("the thief has keys after the next handover")
+		t.Error("the thief has keys after the renewal")
 	}
 	c.readAll()
 }

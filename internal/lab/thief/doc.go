@@ -5,7 +5,7 @@
 // time, and with them the standbys of their pools. Before each draw it uses its copies:
 //
 //   - It takes over half of the pools that it has just copied, so it is certain to be dealt
-//     their seats. Those nodes raise alarms, and their operators reset them. The authority then calls a draw, which evicts the thief.
+//     their seats. Those nodes raise alarms, and their operators reset them, which alone evicts the thief.
 //   - It tries the same with every copy from the round before. Those count in no committee, so
 //     if the ledger takes one, the thief holds more than f seats and can open the vault.
 //
@@ -27,7 +27,7 @@
 //  3. It tries the same with each copy from before the last draw, at the count that the ledger now expects, once
 //     that node has rekeyed since the draw. Such a copy counts in no committee, so one that works gives the thief a
 //     seat too many.
-//  4. After the draw, the operators reset every node that has raised the alarm. The authority then calls a draw,
+//  4. After the draw, the operators reset every node that has raised the alarm. A renewal follows by itself,
 //     which evicts the thief.
 //
 // The fault's entry in the report counts its rounds, its copies, the nodes taken_over, the resets and the

@@ -101,11 +101,6 @@ func (t *thief) round(ctx context.Context) error {
 	if err := t.await(ctx, "the ledger to take the resets", t.reset); err != nil {
 		return err
 	}
-	if len(t.impostors) > 0 {
-		if err := t.Handover(ctx); err != nil {
-			return err
-		}
-	}
 	err = t.await(ctx, "the thief to be evicted", t.calm)
 	t.impostors = nil
 	return err

@@ -11,14 +11,14 @@ import (
 
 const root = "../../.."
 
-// version3 adds a version of the protocol in which every block begins with a new kind of
-// note, the stamp. So the older build cannot even decode a block of version 3, and the
+// version4 adds a version of the protocol in which every block begins with a new kind of
+// note, the stamp. So the older build cannot even decode a block of version 4, and the
 // newer one refuses a block of either version that follows the other's rule.
-var version3 = []struct{ file, old, new string }{
-	{"internal/protocol/committee/version.go", "const Version = 2", "const Version = 3"},
+var version4 = []struct{ file, old, new string }{
+	{"internal/protocol/committee/version.go", "const Version = 2", "const Version = 4"},
 	{"internal/protocol/ledger/version.go", "type blockRules struct {", "type blockRules struct {\nstamped bool"},
 	{"internal/protocol/ledger/version.go", "]blockRules{", `]blockRules{
-		3: {stamped: true, entries: MaxEntries, entryBytes: MaxEntryBytes, listed: MaxListed, notes: MaxNotes, noteBytes: MaxNoteBytes},`},
+		4: {stamped: true, entries: MaxEntries, entryBytes: MaxEntryBytes, listed: MaxListed, notes: MaxNotes, noteBytes: MaxNoteBytes},`},
 	{"internal/protocol/ledger/note.go", "type Note struct {", "type Note struct {\nStamp bool"},
 	{"internal/protocol/ledger/note.go", "func (n *Note) Code(c *wire.Codec) {\n\tc.Version(1)", `func (n *Note) Code(c *wire.Codec) {
 		format := uint8(1)
@@ -47,7 +47,7 @@ var version3 = []struct{ file, old, new string }{
 // build returns the paths of the present sealed, and of the patched sealed and trader.
 func build(t *testing.T) (older, newer, trader string) {
 	dir, replace := t.TempDir(), make(map[string]string)
-	for _, e := range version3 {
+	for _, e := range version4 {
 		original, err := filepath.Abs(filepath.Join(root, e.file))
 		must(t, err)
 		from, edited := replace[original]

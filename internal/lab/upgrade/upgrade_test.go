@@ -23,11 +23,11 @@ import (
 const patience = 5 * time.Minute
 
 // The nodes n0 and n4 share a seat, and are the last to be upgraded. The one that is left behind
-// hands that seat to the first committee of version 3 and stops, and wins it again while it is down.
+// hands that seat to the first committee of version 4 and stops, and wins it again while it is down.
 func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	older, newer, trader := build(t)
 	c := newCluster(t, older)
-	if said := c.run(newer, "--version"); !bytes.Contains(said, []byte("protocol up to version 3")) {
+	if said := c.run(newer, "--version"); !bytes.Contains(said, []byte("protocol up to version 4")) {
 		t.Errorf("the newer build says %s", said)
 	}
 	stopTrading := c.trade(trader)
@@ -38,7 +38,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	c.restart(newer, "n1")
 	c.restart(newer, "n2")
 	c.restart(newer, "n3")
-	c.allow(older, "3")
+	c.allow(older, "4")
 	must(t, c.Handover(c.ctx))
 	c.requireVersion(2, "with a decree, and every offer but one")
 
@@ -58,7 +58,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 		standby, dealer = dealer, standby
 	}
 	c.restart(older, dealer)
-	c.allow(older, "3")
+	c.allow(older, "4")
 	for c.furthest().Protocol == 2 {
 		must(t, c.Handover(c.ctx))
 	}
@@ -99,7 +99,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	// With no successor in reach, a node that is too old stays up and serves its history.
 	must(t, c.Signal(syscall.SIGSTOP, c.named("n1", "n2", "n3")...))
 	c.start(older, dealer)
-	if s := c.status(dealer); s.CaughtUp || s.Voting || s.Protocol != 3 || s.Supports != 2 {
+	if s := c.status(dealer); s.CaughtUp || s.Voting || s.Protocol != 4 || s.Supports != 2 {
 		t.Errorf("a node that is too old says %+v", s)
 	}
 	time.Sleep(2 * time.Second) // longer than a node that did not wait for its successors would last
@@ -131,7 +131,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 			t.Errorf("%s blamed an honest peer:\n%s", p.Name, log)
 		}
 	}
-	t.Logf("%d trades were saved and read back, and version 3 began in epoch %d", len(saved), risen)
+	t.Logf("%d trades were saved and read back, and version 4 began in epoch %d", len(saved), risen)
 }
 
 // A cluster is a devnet whose methods fail the test when they cannot do what they are asked.
@@ -270,7 +270,7 @@ func (c *cluster) requireVersion(want uint32, when string) {
 }
 
 func saysTooOld(text []byte) bool {
-	return bytes.Contains(text, []byte("too_old: ")) && bytes.Contains(text, []byte("install a release of sealed that supports version 3"))
+	return bytes.Contains(text, []byte("too_old: ")) && bytes.Contains(text, []byte("install a release of sealed that supports version 4"))
 }
 
 // requireTooOld waits for processes to exit, each saying what to install.

@@ -30,5 +30,5 @@ func version(program string) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%s %s, commit %s, protocol up to version %d", program, cmp.Or(release, "(devel)"), cmp.Or(commit, "unknown"), committee.Version)
+	return fmt.Sprintf("%s %s, commit %s, protocol up to version %d", program, cmp.Or(release, "(devel)"), cmp.Or(commit, "unknown"), committee.NodeVersion)
 }

@@ -173,7 +173,7 @@ func open(c *config.Process, id sign.PublicKey, key *sign.PrivateKey, listen str
 	}
 	p.metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	supported := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_protocol_supported", Help: "The highest version of the protocol that this build supports."})
-	supported.Set(committee.Version)
+	supported.Set(committee.NodeVersion)
 	p.metrics.MustRegister(supported, droppedLines(queue))
 	p.links, err = peer.New(key, peer.Options{Listen: listen, Log: p.log, Metrics: p.metrics, Sockets: o.Sockets})
 	if err != nil {

@@ -9,6 +9,13 @@ const FirstVersion = 1
 // every earlier one too, because a new node checks each old block by the rules of its time.
 const Version = 2
 
+// UrgentVersion adds urgent renewals, which concern nodes alone. So that no member or gateway
+// need be upgraded for it, no committee bears it: it is in force while it is allowed.
+const UrgentVersion = 3
+
+// NodeVersion is the highest version that this build supports, whether or not committees bear it.
+const NodeVersion = max(Version, UrgentVersion)
+
 // Supported returns code.TooOld if this build lacks the rules of the summary's epoch.
 // The caller has verified s, since anyone can claim a version.
 func (s *Summary) Supported() error { return supported(s.Version, s.Epoch) }

@@ -23,6 +23,8 @@ func (s *State) Apply(note []byte, env Env) error {
 	}
 	if _, tick := n.Body.(*Tick); tick {
 		err = s.applyTick(env)
+	} else if _, urge := n.Body.(*Urge); urge {
+		err = s.applyUrge(env)
 	} else if rekey, ok := n.Body.(*Rekey); ok {
 		err = s.applyRekey(rekey, env)
 	} else if !n.signed(s.rules.Ledger) {
@@ -56,7 +58,7 @@ func (s *State) screen(note []byte) (*Note, error) {
 		return n, s.screenRekey(rekey)
 	}
 	when := s.timing(n)
-	if when == timely && n.Body.kind() != kindTick {
+	if when == timely && !unsigned(n.Body.kind()) {
 		if err := s.checkSender(n); err != nil {
 			return nil, err
 		}

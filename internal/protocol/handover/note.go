@@ -7,7 +7,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/crypto/vault"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/draw"
 )
 
@@ -34,7 +33,7 @@ func (sc Scope) bind(label digest.Label, seat int, parts ...[]byte) digest.Hash 
 
 // A Note is a handover message on the ledger. A sitting dealer signs with its voting key,
 // and a winner with the one that it offered, so an old node key can say nothing for a seat. Only
-// an Ask is signed with the node key. A Tick has no sender, and a Rekey has only its body.
+// an Ask is signed with the node key. A Tick and an Urge have no sender, and a Rekey has only its body.
 type Note struct {
 	Epoch, Attempt uint64
 	Body           Body
@@ -43,7 +42,7 @@ type Note struct {
 	Signature      sign.Signature
 }
 
-// A Body is a pointer to a Tick, Partial, Rekey, Enough, Resharing, Complaint, Accept, Ask or Unreachable.
+// A Body is a pointer to a Tick, Partial, Rekey, Enough, Resharing, Complaint, Accept, Ask, Unreachable or Urge.
 type Body interface {
 	wire.Value
 	kind() uint8
@@ -87,6 +86,7 @@ const (
 	kindAccept
 	kindAsk
 	kindUnreachable
+	kindUrge
 )
 
 func (*Tick) kind() uint8      { return kindTick }
@@ -114,7 +114,11 @@ var kinds = map[uint8]struct {
 	kindAccept:      {"accept", Dealing, true, func() Body { return new(Accept) }},
 	kindAsk:         {"ask", Idle, false, func() Body { return new(Ask) }},
 	kindUnreachable: {"unreachable", Keying, false, func() Body { return new(Unreachable) }},
+	kindUrge:        {"urge", Idle, false, func() Body { return new(Urge) }},
 }
+
+// unsigned reports whether any proposer may add such a note.
+func unsigned(kind uint8) bool { return kind == kindTick || kind == kindUrge }
 
 // Kind names the note's body, for logs and metrics.
 func (n *Note) Kind() string { return kinds[n.Body.kind()].name }
@@ -161,7 +165,7 @@ func (n *Note) signed(ledger digest.Hash) bool { return n.Sender.Verify(n.digest
 // Offer returns the public halves of a winner's fresh keys, with their proofs.
 func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *group.Scalar) *Offer {
 	o := &Offer{
-		Version:   committee.Version,
+		Version:   offerVersion(sc.Epoch),
 		Signing:   signing.Public(),
 		Delivery:  new(group.Point).BaseMul(delivery).Encode(),
 		Resharing: new(group.Point).BaseMul(resharing).Encode(),
@@ -210,7 +214,7 @@ func (n *Note) Code(c *wire.Codec) {
 	c.U64(&n.Epoch)
 	c.U64(&n.Attempt)
 	n.Body.Code(c)
-	if kind != kindTick {
+	if !unsigned(kind) {
 		c.Int(&n.Seat, lastSeat)
 		n.Sender.Code(c)
 		n.Signature.Code(c)

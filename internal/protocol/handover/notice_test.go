@@ -66,10 +66,10 @@ func TestADecreeInANoticeChangesNoVersion(t *testing.T) {
 	m.trades, m.call = 40_000, true
 	m.untilPhase(Dealing)
 	for _, offer := range m.head().offers[:m.n] {
-		offer.Version = 3
+		offer.Version = 4
 	}
 	m.untilPhase(Notice)
-	m.head().Allow(3)
+	m.head().Allow(4)
 	m.untilEpoch(2, 11_000)
 	if version := m.head().sitting.Version; version != 2 {
 		t.Errorf("the hint named version 2, and version %d sits", version)

@@ -16,7 +16,7 @@ const (
 	// LapseMs is how long a quorum gets to post keys, and then to accept.
 	LapseMs = 45_000
 	// RenewalMs is every ledger's Rules.RenewalMs. It equals the default round,
-	// at which the next draw is always due first, so that liars can add no epoch.
+	// at which the next draw is always due first, so that liars can add no epoch by asking.
 	RenewalMs = 900_000
 
 	// Waits are counted in ticks, which are at least tickMs apart and count for at
@@ -34,6 +34,7 @@ type schedule struct {
 	endedMs uint64 // when the last attempt ended; in version 1, when the last one closed
 
 	asked quorum.Seats // want a renewal
+	spent reasons      // for the urgent renewals of this round
 	refreshes
 
 	lapses uint64
@@ -47,12 +48,18 @@ func (s *State) Call(env Env) {
 }
 
 // Due returns a note that the proposer of a block should add because time has
-// passed, or nil. Time alone never changes the state.
+// passed or a renewal is urgent, or nil. Time alone never changes the state.
 func (s *State) Due(env Env) []byte {
-	if !s.tickDue(env) {
+	var body Body
+	switch {
+	case s.tickDue(env):
+		body = new(Tick)
+	case s.takesUrges() && s.unspent() != reasons{}:
+		body = new(Urge)
+	default:
 		return nil
 	}
-	return wire.Marshal(&Note{Epoch: s.sitting.Epoch, Attempt: s.number, Body: new(Tick)})
+	return wire.Marshal(&Note{Epoch: s.sitting.Epoch, Attempt: s.number, Body: body})
 }
 
 func (s *State) tickDue(env Env) bool {
@@ -127,6 +134,7 @@ func (s *State) enter(phase Phase, env Env) { s.phase, s.tickMs, s.waitedMs = ph
 
 func (s *State) openDraw(env Env) {
 	s.round++
+	s.spent = reasons{}
 	s.called, s.dueMs = false, env.TimeMs+s.rules.RoundMs
 	s.attempt = attempt{number: s.number + 1, phase: Drawing, pools: s.drawable(env.Pools)}
 	s.keys = s.keys.Renew(idsOf(slices.Concat(env.Pools...)))

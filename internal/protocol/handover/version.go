@@ -1,5 +1,7 @@
 package handover
 
+import "tidewater.example/sealed/internal/protocol/committee"
+
 // Allow records the highest version of the protocol that the authority lets a handover
 // bring in. A later call may lower it again, but the version in force never falls.
 func (s *State) Allow(version uint32) {
@@ -37,6 +39,9 @@ func (s *State) offeredVersion() uint32 {
 	version := s.allowed
 	for seat := range s.offered.Each() {
 		version = min(version, s.offers[seat].Version)
+	}
+	if version == committee.UrgentVersion { // no committee bears it
+		version--
 	}
 	return max(s.sitting.Version, version)
 }

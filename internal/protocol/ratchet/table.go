@@ -43,6 +43,9 @@ type Entry struct {
 	rekeys, resets uint8 // taken since the allowance was renewed
 }
 
+// WasReset reports whether the ledger has taken a reset of the node since its allowance was renewed.
+func (e *Entry) WasReset() bool { return e.resets > 0 }
+
 // A Table has an entry for every node that was ever listed, so that no ID is listed
 // twice and no note of a former node can be replayed. A Table is never changed: its
 // methods return a new one, which shares most of its memory.
