@@ -66,19 +66,24 @@ func (c *cluster) keepRekeying(loot *ratchet.File) {
 	})
 }
 
-// squat keeps a link open to a node under an ID and a key, and dials again when it is
-// evicted. It counts the evictions.
-func (c *cluster) squat(at devnet.Process, id sign.PublicKey, key *sign.PrivateKey, pause time.Duration, evictions *atomic.Int32) {
+// dial opens a link to a node under an ID and a key. It is closed when ctx ends.
+func dial(ctx context.Context, at devnet.Process, id sign.PublicKey, key *sign.PrivateKey) (*tls.Conn, error) {
 	dialer := tls.Dialer{Config: pin.Client(func(sign.PublicKey) bool { return true })}
 	dialer.Config.NextProtos = []string{"sealed/1"}
+	conn, err := dialer.DialContext(ctx, "tcp", at.Address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return conn.(*tls.Conn), peer.Introduce(conn.(*tls.Conn), id, key)
+}
+
+// squat keeps a link open to a node, and dials again when it is evicted. It counts the evictions.
+func (c *cluster) squat(at devnet.Process, id sign.PublicKey, key *sign.PrivateKey, pause time.Duration, evictions *atomic.Int32) {
 	c.keepDoing(pause, func(ctx context.Context) {
-		conn, err := dialer.DialContext(ctx, "tcp", at.Address)
-		if err != nil {
-			return
-		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if peer.Introduce(conn.(*tls.Conn), id, key) == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if conn, err := dial(ctx, at, id, key); err == nil {
 			_, _ = io.Copy(io.Discard, conn)
 			evictions.Add(1)
 		}
@@ -86,13 +91,21 @@ func (c *cluster) squat(at devnet.Process, id sign.PublicKey, key *sign.PrivateK
 }
 
 // flood starts attackers, and waits until they have evicted so many of each other's links.
-// Meanwhile each node has a link to each dealer under its present key, and must keep it.
+// Before that each node has a link to each dealer under its present key, and must keep it.
 func (c *cluster) flood(enough int, attack func(evictions *atomic.Int32)) {
 	c.t.Helper()
 	var evictions, displaced atomic.Int32
+	var holding sync.WaitGroup
+	c.t.Cleanup(holding.Wait)
 	for _, p := range c.Nodes() {
 		for _, dealer := range c.dealers() {
-			c.squat(dealer, p.Key, c.keyFile(p).Key, 500*time.Millisecond, &displaced)
+			conn, err := dial(c.t.Context(), dealer, p.Key, c.keyFile(p).Key)
+			c.must(err)
+			c.must(peer.Ping(conn))
+			holding.Go(func() {
+				_, _ = io.Copy(io.Discard, conn)
+				displaced.Add(1)
+			})
 		}
 	}
 	attack(&evictions)

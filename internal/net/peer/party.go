@@ -110,6 +110,15 @@ func Introduce(conn *tls.Conn, id sign.PublicKey, key *sign.PrivateKey) error {
 	return err
 }
 
+// Ping waits until the other end of an introduced connection serves it, and so has ended its handshake.
+func Ping(conn *tls.Conn) error {
+	if _, err := conn.Write(header{kind: kindPing}.append(nil)); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(conn, make([]byte, headerSize))
+	return err
+}
+
 // exchange sends this end's first introduction, and returns the other end's.
 func exchange(conn io.ReadWriter, ours introduction) (introduction, error) {
 	if err := writeIntroduction(conn, ours); err != nil {
