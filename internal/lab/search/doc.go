@@ -106,9 +106,8 @@
 //     starved the trial.
 //   - alarm, blame: No honest process logs an error, or refuses another honest one, unless a fault has earned that.
 //
-// make test-storms passes -safety-only, with which only the first three rows and standstill fail a run. The others
-// are then printed as NOT ASSERTED, and fail it only if they end more than half of the trials. So a trade that gets
-// no answer at all in the last reads, or a secret that is not erased, fails only make storms.
+// One symptom is excused, and printed as KNOWN: the halt of bug 207, beside a dealer that has lost its watermark.
+// The silent dealers then return, and every check goes on.
 //
 // In storms no key is stolen, the members send no bad shares, and the liars compose no blocks of their own. They
 // need far more trials than ordering's simulator (make test-ordering) to meet a rare order of votes.

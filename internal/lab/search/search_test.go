@@ -35,11 +35,6 @@ var (
 	// docs/search.md.
 	reseed = flag.Bool("reseed", false, "try the plan of -plan under each of the seeds")
 
-	// -safety-only keeps a busy machine from failing a trial. The gain was not measured. It is off because a halt
-	// or a secret that is not erased then passes. Turn it on in CI, as `make test-storms` does. See
-	// journal/search.md, "Storms", and docs/search.md.
-	safety = flag.Bool("safety-only", false, "fail only by the checks that no timing excuses, and print the others")
-
 	// -keep saves the evidence of a failure that may not come back. The gain was not measured. It is off because
 	// it needs a folder. Set it in long searches. The journal has no entry on it; see docs/search.md.
 	keep = flag.String("keep", "", "a folder for the story of each trial that breaks a promise")
@@ -68,9 +63,6 @@ var (
 	story = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
 )
 
-// safetyChecks must hold in every schedule. The others have a limit of time, or judge a log.
-var safetyChecks = []string{"fork", "signed twice", "wrong trade", "denial", "exit", "died", "standstill", "harness"}
-
 // TestSearch tries plans, and fails if any breaks a promise.
 func TestSearch(t *testing.T) {
 	began, pool := time.Now(), make(pool, *workers)
@@ -94,10 +86,6 @@ func TestSearch(t *testing.T) {
 			if o.Broken == "" {
 				return
 			}
-			if *safety && !slices.Contains(safetyChecks, o.Broken) {
-				report("NOT ASSERTED", o)
-				return
-			}
 			t.Fail()
 			report("FAILED", o)
 			if *shrinking {
@@ -109,9 +97,6 @@ func TestSearch(t *testing.T) {
 	fmt.Print(totals.String())
 	if *planFlag == "" && totals.trials > 3 && (totals.lies == 0 || totals.receipts == 0) {
 		t.Error("the trials told no lie, or checked no receipt")
-	}
-	if *safety && 2*totals.sound < totals.trials {
-		t.Errorf("only %d of %d trials passed every check", totals.sound, totals.trials)
 	}
 }
 
@@ -214,7 +199,7 @@ func (p pool) shrink(o result) result {
 // A tally sums up trials.
 type tally struct {
 	mu                              sync.Mutex
-	trials, sound                   int
+	trials                          int
 	known                           map[int]int // by bug
 	broken                          map[string]int
 	slowest                         map[string]result // by step
@@ -239,7 +224,6 @@ func (t *tally) add(r result) {
 		t.broken[r.Broken]++
 		return
 	}
-	t.sound++
 	if r.WaitSeconds > t.slowest[r.Slowest].WaitSeconds {
 		t.slowest[r.Slowest] = r
 	}

@@ -30,6 +30,7 @@ type world struct {
 	epochs  []*cohort
 	winners *cohort // of the running attempt, or nil
 	attempt uint64
+	moved   time.Time // when a new block was last seen, or the calm began
 }
 
 func (w *world) sitting() *cohort { return w.epochs[len(w.epochs)-1] }
@@ -65,6 +66,7 @@ func (t *stormTrial) watch() {
 		time.Sleep(glance)
 		t.hooks.Heartbeat()
 		t.look()
+		t.endKnownHalt()
 	}
 }
 
@@ -95,6 +97,9 @@ func (t *stormTrial) lookAt(h *host) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h.checked = checked
+	if lost := h.markLost.Load(); lost != nil && s.Voting && asked.After(*lost) {
+		h.markLost.CompareAndSwap(lost, nil)
+	}
 	if t.plan.has("wipes in a row") && s.Voting && s.Epoch == uint64(len(t.epochs)-1) && asked.After(h.harmed) && !h.everLied.Load() && h.role() == honest {
 		delete(t.sitting().faulty, h)
 	}
@@ -111,7 +116,7 @@ func (t *stormTrial) agrees(height uint64, hash digest.Hash, next *committee.Com
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if height > uint64(len(t.order)) {
-		t.order = append(t.order, hash)
+		t.order, t.moved = append(t.order, hash), time.Now()
 		if next != nil {
 			t.seat(next)
 		}

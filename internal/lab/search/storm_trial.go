@@ -165,6 +165,7 @@ func (t *stormTrial) becalm(r *rand.Rand) {
 	defer t.mu.Unlock()
 	t.say("the calm begins")
 	close(*t.calm.Load())
+	t.moved = time.Now()
 	for _, h := range t.hosts {
 		h.slowness.Store(0)
 		h.makeRoom()

@@ -37,8 +37,9 @@ type host struct {
 	killed             bool         // its last outage was not a loss of power
 	lastWords          atomic.Int64 // messages until its power fails, if positive
 	backup             atomic.Pointer[sim.Backup]
-	slowness           atomic.Int64 // the longest that a sync takes, in milliseconds
-	skew               int64        // of its wall clock, in nanoseconds
+	slowness           atomic.Int64              // the longest that a sync takes, in milliseconds
+	skew               int64                     // of its wall clock, in nanoseconds
+	markLost           atomic.Pointer[time.Time] // when its watermark was removed, if it has not voted since
 	replaced           bool
 	harmed             time.Time // when harm to its files was last allowed; the rig's lock guards it
 }
@@ -453,6 +454,7 @@ func (t *stormTrial) loseDisk(h *host, rollback bool) {
 				harm()
 			}
 			h.Tamper(func(files disk.FS) { _ = files.Remove(t.KeyPath(h.Process.Process) + watermark.Suffix) })
+			h.markLost.Store(new(time.Now()))
 		}
 	}
 	t.cut(h, o, why)
