@@ -149,11 +149,16 @@ func (o *Order) add(b *ledger.Block, manifests []*batch.Manifest) error {
 	}
 	o.keep(b, manifests)
 	o.sequel.add(b)
-	o.Rekeys = append(o.Rekeys, rekeysIn(b)...)
+	rekeys, steps := rekeysIn(b), 0
+	o.Rekeys = append(o.Rekeys, rekeys...)
 	noted := history.Block{Height: h.Height, Epoch: h.Epoch, Time: time.UnixMilli(int64(h.TimeMs)), First: h.First, Trades: uint64(h.Trades)}
 	for i := range b.Body.Notes {
 		noted.NoteBytes += len(wire.Marshal(&b.Body.Notes[i]))
+		if len(b.Body.Notes[i].Handover) > 0 {
+			steps++
+		}
 	}
+	noted.HandsOver = steps > len(rekeys)
 	noted.Proposers = o.proposers(sitting, h)
 	o.weigh(&noted, b)
 	o.Blocks, o.Hashes = append(o.Blocks, noted), append(o.Hashes, h.Hash())

@@ -8,6 +8,7 @@ type Block struct {
 	Time          time.Time // by its proposer's clock
 	First, Trades uint64    // the positions that it fills
 	NoteBytes     int       // of handover messages and decrees
+	HandsOver     bool      // it has a step of a draw or a handover
 	Proposers     []string  // of each turn after the last block's, up to the one in which this block was first proposed
 
 	Batched          int // trades in the batches that it is the first to order, saved or not

@@ -96,7 +96,7 @@ type Report struct {
 // A Handover is the end of one epoch and the start of the next.
 type Handover struct {
 	AtMs    Figure `json:"at_ms"`    // of the next epoch's first block
-	PauseMs Figure `json:"pause_ms"` // from the closing block to the next
+	PauseMs Figure `json:"pause_ms"` // from the closing block to the next, or a longer wait for any block since the draw began
 	Bytes   int    `json:"bytes"`    // of the notes that led up to it
 }
 

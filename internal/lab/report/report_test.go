@@ -93,6 +93,24 @@ func TestHandovers(t *testing.T) {
 	}
 }
 
+func TestAHandoversPauseCountsAStallBeforeItsClosingBlock(t *testing.T) {
+	run := steady()
+	stall := func(from, to int) {
+		for i := from; i < to; i++ {
+			run.Blocks[i].Time, run.History.Trades[i].Done = run.Blocks[to].Time, run.History.Trades[to].Done
+		}
+	}
+	stall(100, 1500) // before the draw
+	run.Blocks[2000].HandsOver = true
+	stall(2100, 2900)
+	for i := range run.Blocks[3000:] {
+		run.Blocks[3000+i].Epoch = 2
+	}
+	if r := New(run); len(r.Handovers) != 1 || r.Handovers[0].PauseMs != 8005 || r.LongestGapMs != 14005 {
+		t.Errorf("got %v, and a longest gap of %v", r.Handovers, r.LongestGapMs)
+	}
+}
+
 func TestTailsGiveTheSamePercentile(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for range 100 {

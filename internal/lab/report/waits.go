@@ -142,25 +142,38 @@ func (r *Report) addSettlement(h *history.History) {
 }
 
 func (r *Report) addBlocks(h *history.History, blocks []history.Block) {
+	waited := r.addGapsBetween(h, blocks)
 	r.Handovers = []Handover{}
-	var times []time.Duration
-	notes := 0
+	var next Handover
+	begun := false
 	for i, b := range blocks {
 		at := b.Time.Sub(h.Start)
+		if begun = begun || b.HandsOver; begun {
+			next.PauseMs = max(next.PauseMs, waited[at])
+		}
 		if i > 0 && b.Epoch != blocks[i-1].Epoch {
 			if at >= 0 {
-				r.Handovers = append(r.Handovers, Handover{millis(at), millis(b.Time.Sub(blocks[i-1].Time)), notes})
+				next.AtMs, next.PauseMs = millis(at), max(next.PauseMs, millis(b.Time.Sub(blocks[i-1].Time)))
+				r.Handovers = append(r.Handovers, next)
 			}
-			notes = 0
+			next, begun = Handover{}, false
 		}
-		notes += b.NoteBytes
-		if at >= 0 {
+		next.Bytes += b.NoteBytes
+	}
+}
+
+// addGapsBetween returns, by the time of each block, how long trades had waited with no block before it.
+func (r *Report) addGapsBetween(h *history.History, blocks []history.Block) map[time.Duration]Figure {
+	var times []time.Duration
+	for _, b := range blocks {
+		if at := b.Time.Sub(h.Start); at >= 0 {
 			times = append(times, at)
 		}
 	}
 	r.Blocks = len(times)
 	slices.Sort(times)
 
+	waited := make(map[time.Duration]Figure)
 	// A trade waits for a block from when it is due until its own is proposed.
 	for _, t := range h.Trades {
 		until := t.Done
@@ -178,7 +191,9 @@ func (r *Report) addBlocks(h *history.History, blocks []history.Block) {
 			if next < len(times) {
 				to = min(to, times[next])
 			}
-			r.LongestGapMs, from = max(r.LongestGapMs, millis(to-from)), to
+			waited[to] = max(waited[to], millis(to-from))
+			r.LongestGapMs, from = max(r.LongestGapMs, waited[to]), to
 		}
 	}
+	return waited
 }
