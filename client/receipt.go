@@ -19,8 +19,8 @@ import (
 )
 
 // A Receipt proves that a trade is saved: a quorum of dealers signed the block
-// that gives it its position, and a quorum hold valid shares of it. It says
-// nothing of the trade's contents or parties.
+// that gives it its position, and a quorum signed that they hold valid shares of it.
+// It says nothing of the trade's contents or parties.
 type Receipt struct {
 	ID       ID
 	Position uint64
