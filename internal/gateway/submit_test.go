@@ -16,6 +16,11 @@ import (
 
 // In real time, a machine that stalls the dealers would rightly have the gateway refuse some of so many trades.
 func TestTradesTakeDistinctPositionsAndNameNoMember(t *testing.T) {
+	t.Run("all at once", func(t *testing.T) { raceForPositions(t, 300) })
+	t.Run("over several batches", func(t *testing.T) { raceForPositions(t, 50) })
+}
+
+func raceForPositions(t *testing.T, atOnce int) {
 	simulate(t, 7, func(t *testing.T, r *rig) {
 		var splits []*share.Split
 		for i := range 300 {
@@ -24,7 +29,7 @@ func TestTradesTakeDistinctPositionsAndNameNoMember(t *testing.T) {
 		var outcomes []outcome
 		for i, split := range splits {
 			outcomes = append(outcomes, r.submit(r.client, i%rigMembers, split))
-			if i%50 == 49 { // fifty race at a time, and the bursts span several batches
+			if (i+1)%atOnce == 0 {
 				time.Sleep(50 * time.Millisecond)
 			}
 		}
