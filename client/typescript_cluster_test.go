@@ -120,7 +120,7 @@ func TestTypeScriptLeavesARemovedGatewayAlone(t *testing.T) {
 	must(t, err)
 	roster.Number, roster.Gateways = roster.Number+1, c.Genesis.Gateways[1:]
 	roster.Endorsements, err = c.Endorse(roster.Digest())
-	must(t, err, roster.Save(c.RosterPath()), c.Kill(c.Where(devnet.Process.IsGateway)[0]))
+	must(t, err, c.HandOut(roster), c.Kill(c.Where(devnet.Process.IsGateway)[0]))
 
 	// A reader believes this only from every gateway that it still counts on.
 	newScript(t).expect(code.UnknownID, request{Profile: c.ProfileDir("m0"), Verb: "read", TimeoutMs: 20_000})

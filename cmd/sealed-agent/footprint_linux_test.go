@@ -68,7 +68,7 @@ func TestAnAgentFitsAControllerAmong40000Members(t *testing.T) {
 	p := startProgram(t, build(t, "sealed-agent"), c.ProfileDir("m0"))
 	peak, now, cpu := p.usage()
 	t.Logf("starting: %v of CPU; %.0f MB, and %.0f at most", cpu, now, peak)
-	must(t, os.Chtimes(c.RosterPath(), time.Now(), time.Now()))
+	must(t, os.Chtimes(c.MemberRosterPath("m0"), time.Now(), time.Now()))
 
 	save := func(int) string { return "POST /v1/trades?to=m1&wait=300" }
 	for _, load := range []struct{ count, atOnce int }{{*trades, 1}, {12 * *trades, 96}} {

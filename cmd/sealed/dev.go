@@ -34,10 +34,13 @@ type devUp struct {
 	Office   bool          `default:"true" negatable:"" help:"Start a settlement office, which rebuilds every trade."`
 	Timeout  time.Duration `default:"5m" help:"How long to wait."`
 	devnet.Archiving
+
+	// OwnRosters is for tests. See devnet.Options.OneRoster.
+	OwnRosters bool `hidden:""`
 }
 
 func (c *devUp) options() devnet.Options {
-	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round, Office: c.Office, Archiving: c.Archiving}
+	return devnet.Options{Nodes: c.Nodes, Dealers: c.Dealers, Gateways: c.Gateways, Round: c.Round, Office: c.Office, OneRoster: !c.OwnRosters, Archiving: c.Archiving}
 }
 
 func (c *devUp) Validate() error { return c.options().Check() }

@@ -158,7 +158,7 @@ func (c *cluster) start(processes ...devnet.Process) {
 			defer close(done)
 			defer links.Close()
 			if p.IsGateway() {
-				done <- gateway.Run(ctx, gateway.Config{Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.RosterPath(), Network: network, Log: log})
+				done <- gateway.Run(ctx, gateway.Config{Genesis: c.Genesis, Key: key, Listen: p.Address, Roster: c.OwnRosterPath(p), Network: network, Log: log})
 			} else {
 				done <- node.Run(ctx, settings)
 			}

@@ -61,7 +61,7 @@ func TestSeedsLetNewcomersJoinWhenNoNodeOfGenesisIsLeft(t *testing.T) {
 		restart := func(seeds ...string) {
 			newcomer.Wipe()
 			gateway.Crash()
-			check(t, os.RemoveAll(c.RosterPath()+".seeds")) // a new gateway has noted no addresses
+			check(t, os.RemoveAll(c.OwnRosterPath(gateway.Process)+".seeds")) // a new gateway has noted no addresses
 			for _, p := range []*sim.Process{newcomer, gateway} {
 				p.Seeds = seeds
 				p.Start()

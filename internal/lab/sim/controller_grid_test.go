@@ -52,7 +52,7 @@ func startGrid(t *testing.T, c *Cluster, members int) *controllerGrid {
 	}
 	roster.Endorsements, err = c.Endorse(roster.Digest())
 	must(t, err)
-	must(t, roster.Save(c.RosterPath()))
+	must(t, c.HandOut(roster))
 	for _, p := range slices.Concat(c.Nodes(), c.Gateways) {
 		p.Start()
 	}

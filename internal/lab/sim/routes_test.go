@@ -129,7 +129,7 @@ func enrolMembers(t *testing.T, c *Cluster, members int) []*client.Keys {
 	}
 	roster.Endorsements, err = c.Endorse(roster.Digest())
 	must(t, err)
-	must(t, roster.Save(c.RosterPath()))
+	must(t, c.HandOut(roster))
 	return keys
 }
 

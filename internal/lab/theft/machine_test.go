@@ -151,7 +151,7 @@ func (s *site) start(processes ...devnet.Process) {
 
 func (s *site) run(ctx context.Context, p devnet.Process, key *sign.PrivateKey, fsys disk.FS, network peer.Network, log *slog.Logger) error {
 	if p.IsGateway() {
-		return gateway.Run(ctx, gateway.Config{Genesis: s.Genesis, Key: key, Listen: p.Address, Roster: s.RosterPath(), Network: network, Log: log})
+		return gateway.Run(ctx, gateway.Config{Genesis: s.Genesis, Key: key, Listen: p.Address, Roster: s.OwnRosterPath(p), Network: network, Log: log})
 	}
 	return node.Run(ctx, node.Config{
 		Genesis: s.Genesis, ID: p.Key, Dir: s.DataDir(p), FS: fsys, Network: network, Log: log,

@@ -32,9 +32,10 @@ type Options struct {
 	// would weigh on the lab's figures. `sealed dev up` and the demo turn it on. See journal/office.md.
 	Office bool
 
-	// OwnRosters gives each gateway a roster file of its own, as it has in a deployment. It is off so that
-	// one file shows and sets the roster of a whole cluster. The lab turns it on. See journal/rosters-in-pieces.md.
-	OwnRosters bool
+	// OneRoster has every gateway and member read the authority's roster file, so that one file shows and sets the
+	// roster. Nothing was measured. It is off because each has its own in a deployment, and sharing hides what goes
+	// wrong with stale ones. `sealed dev up` turns it on. See journal/rosters-in-pieces.md.
+	OneRoster bool
 
 	Archiving
 
@@ -183,13 +184,8 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err := g.Check(); err != nil {
 		return err
 	}
-	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol(o)); err != nil {
+	if err := errors.Join(config.Create(c.GenesisPath(), g.JSON(), 0o644), c.enrol(o, ports[2*len(c.Processes):])); err != nil {
 		return err
-	}
-	if o.Office {
-		if err := c.addOffice(ports[2*len(c.Processes):]); err != nil {
-			return err
-		}
 	}
 	layout, err := json.MarshalIndent(c.Layout, "", "  ")
 	if err != nil {
@@ -219,11 +215,7 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	}
 	c.Processes = append(c.Processes, p)
 	if p.IsGateway() {
-		gateway := config.Gateway{Process: shared, Roster: "../../roster.json"}
-		if o.OwnRosters {
-			gateway.Roster = "roster.json"
-		}
-		return p, config.Write(c.file(p, "config.toml"), gateway)
+		return p, config.Write(c.file(p, "config.toml"), config.Gateway{Process: shared, Roster: o.roster()})
 	}
 	archive, err := o.Archiving.settings(p.Operator)
 	if err == nil {

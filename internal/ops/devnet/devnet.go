@@ -157,8 +157,18 @@ func (c *Cluster) Remote(p Process) remote.Node {
 // GenesisPath returns the path of genesis.json.
 func (c *Cluster) GenesisPath() string { return c.path("genesis.json") }
 
-// RosterPath returns the path of roster.json.
-func (c *Cluster) RosterPath() string { return c.path("roster.json") }
+const rosterFile = "roster.json"
+
+// RosterPath returns the path of the authority's roster.
+func (c *Cluster) RosterPath() string { return c.path(rosterFile) }
+
+// OwnRosterPath returns the path of the roster of a gateway or the office.
+func (c *Cluster) OwnRosterPath(p Process) string { return c.file(p, rosterFile) }
+
+// MemberRosterPath returns the path of the roster in a member's profile.
+func (c *Cluster) MemberRosterPath(member string) string {
+	return c.path("members", member, rosterFile)
+}
 
 // ProfileDir returns the folder of a member's profile.
 func (c *Cluster) ProfileDir(member string) string { return c.path("members", member) }

@@ -84,8 +84,8 @@ func (c *Cluster) makeSeed() error {
 	return nil
 }
 
-// enrol writes the roster and the profiles.
-func (c *Cluster) enrol(o Options) error {
+// enrol writes the profiles, the office and the rosters.
+func (c *Cluster) enrol(o Options, officePorts []int) error {
 	seed, err := c.Seed()
 	if err != nil {
 		return err
@@ -96,19 +96,50 @@ func (c *Cluster) enrol(o Options) error {
 		roster.Cards = append(roster.Cards, member.Card{Name: MemberName(i), Address: keys.Address()})
 	}
 	for _, card := range roster.Cards[:1+profiles] {
-		if _, err := member.CreateProfile(c.ProfileDir(card.Name), seed.Derive(card.Name), "../../genesis.json", "../../roster.json"); err != nil {
+		if _, err := member.CreateProfile(c.ProfileDir(card.Name), seed.Derive(card.Name), "../../genesis.json", o.roster()); err != nil {
+			return err
+		}
+	}
+	if o.Office {
+		if err := c.addOffice(o, officePorts); err != nil {
 			return err
 		}
 	}
 	if roster.Endorsements, err = c.Endorse(roster.Digest()); err != nil {
 		return err
 	}
-	for _, p := range c.Where(func(p Process) bool { return o.OwnRosters && p.IsGateway() }) {
-		if err := roster.Save(c.file(p, "roster.json")); err != nil {
+	if o.OneRoster {
+		return roster.Save(c.RosterPath())
+	}
+	return c.HandOut(roster)
+}
+
+// roster returns the setting that names the roster file of a gateway or a profile.
+func (o Options) roster() string {
+	if o.OneRoster {
+		return "../../" + rosterFile
+	}
+	return rosterFile
+}
+
+// HandOut replaces the roster file of the authority, and the own one of each gateway and profile.
+func (c *Cluster) HandOut(roster *member.Roster) error {
+	paths := []string{c.RosterPath(), c.MemberRosterPath(Settlement)}
+	for i := range profiles {
+		paths = append(paths, c.MemberRosterPath(MemberName(i)))
+	}
+	for _, p := range c.Where(Process.IsGateway) {
+		paths = append(paths, c.OwnRosterPath(p))
+	}
+	if c.Office != nil {
+		paths = append(paths, c.OwnRosterPath(*c.Office))
+	}
+	for _, path := range paths {
+		if err := roster.Save(path); err != nil {
 			return err
 		}
 	}
-	return roster.Save(c.RosterPath())
+	return nil
 }
 
 // enactFirstRoster returns the proof of a block that names a roster. Until there

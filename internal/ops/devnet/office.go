@@ -29,7 +29,7 @@ func (l Layout) All() []Process {
 
 // addOffice lays out an office on two ports of this machine, and tells every profile where it is. The office's
 // folder is a second profile of the member Settlement, so that what it fetches changes no profile that a person uses.
-func (c *Cluster) addOffice(ports []int) error {
+func (c *Cluster) addOffice(o Options, ports []int) error {
 	seed, err := c.Seed()
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func (c *Cluster) addOffice(ports []int) error {
 	at := func(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
 	p := Process{Name: officeName, Seat: -1, Host: loopback, Address: at(ports[0]), Monitor: at(ports[1]), Key: seed.Keys(Settlement).Address().Sign}
 	c.Office = &p
-	if _, err := member.CreateProfile(c.file(p, ""), seed.Derive(Settlement), "../../genesis.json", "../../roster.json"); err != nil {
+	if _, err := member.CreateProfile(c.file(p, ""), seed.Derive(Settlement), "../../genesis.json", o.roster()); err != nil {
 		return err
 	}
 	err = config.Write(c.ConfigPath(p), config.Office{Profile: ".", Database: "../../data/office/books.db", Listen: p.Address, Monitor: p.Monitor})
