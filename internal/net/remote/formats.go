@@ -150,12 +150,15 @@ type StatusReply struct {
 	Stuck   Stuck `json:"stuck,omitzero"`
 
 	Progress *Progress `json:"-"`
+
+	// Unproven is set by the asker, and never sent: whoever answered has not shown that it holds the node's key.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 // Stocked reports whether the node says that it holds its columns. Owes alone would do, but for nodes of
 // earlier builds, which set that only after a loss that they had noticed.
 func (s *StatusReply) Stocked() bool {
-	return !s.Owes && s.CaughtUp && !s.Behind && s.Damaged == 0 && s.Stuck.Count == 0
+	return !s.Unproven && !s.Owes && s.CaughtUp && !s.Behind && s.Damaged == 0 && s.Stuck.Count == 0
 }
 
 // Progress is how far a handover has come, seat by seat.

@@ -4,7 +4,6 @@ package status
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -33,18 +32,4 @@ func (o *Observer) Reach(ctx context.Context, which string) (remote.Node, error)
 		return remote.Node{}, fmt.Errorf("no node %q is known so far: %w", which, unknown)
 	}
 	return remote.Node{}, code.BadConfig.Errorf("node: the ledger lists no %q; give a name that `sealed status` shows, or host:port", which)
-}
-
-// account asks a node itself how it is. A dealer that does not prove its voting key may have lost that,
-// so it is heard all the same, but not on whether it works.
-func account(ctx context.Context, node remote.Node, r remote.StatusRequest) (*remote.StatusReply, error) {
-	node = node.Itself()
-	reply, err := node.VotersStatus(ctx, r)
-	if !errors.Is(err, code.Unauthenticated) {
-		return reply, err
-	}
-	if reply, err = node.Status(ctx, r); err == nil {
-		reply.Voting, reply.Dealing = false, false
-	}
-	return reply, err
 }

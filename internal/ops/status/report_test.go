@@ -32,9 +32,10 @@ func TestANodeReportNamesThePositionsOfBatchesThatItDoesNotList(t *testing.T) {
 	}
 }
 
-// In a crowdedNetwork each node's account takes 3 KB, of a link of 600 kbit/s that they share equally.
+// In a crowdedNetwork each node's account takes 3 KB, of a link that they share equally.
 type crowdedNetwork struct {
 	scriptedNetwork
+	kbits int64
 	asked atomic.Int64
 }
 
@@ -44,7 +45,7 @@ func (n *crowdedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	}
 	n.asked.Add(1)
 	defer n.asked.Add(-1)
-	for left := int64(3000); left > 0; left -= 7500 / n.asked.Load() {
+	for left := int64(3000); left > 0; left -= n.kbits * 100 / 8 / n.asked.Load() {
 		if !follow.Sleep(ctx, 100*time.Millisecond) {
 			return nil, code.Unavailable
 		}
@@ -53,10 +54,15 @@ func (n *crowdedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 }
 
 func TestNodesThatShareASlowLinkAreNotCalledSilent(t *testing.T) {
+	t.Run("600 kbit/s", func(t *testing.T) { shareASlowLink(t, 600) })
+	t.Run("100 kbit/s", func(t *testing.T) { shareASlowLink(t, 100) })
+}
+
+func shareASlowLink(t *testing.T, kbits int64) {
 	l := ledgertest.New(t, 64)
 	gateway := l.Genesis.Gateways[0] // it would be dialled outside the simulation
 	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.RemoveGateway, Old: gateway.Key})}})
-	n := &crowdedNetwork{scriptedNetwork: scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}}
+	n := &crowdedNetwork{kbits: kbits, scriptedNetwork: scriptedNetwork{chain: l, registry: enact(l, ledger.IssueGrant)}}
 	bubble.Test(t, func(t *testing.T) {
 		o := &Observer{Genesis: l.Genesis, links: n, verifier: ledger.NewVerifier(l.Genesis)}
 		r, err := o.Ledger(t.Context())

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,9 +32,6 @@ const (
 	askTimeout    = 3 * time.Second
 	retryPause    = 200 * time.Millisecond
 	handoverPause = 3 * time.Second // longer than a handover stops ordering
-
-	// standbysAtOnce keeps the handshakes, of about 3 KB each, from crowding each other out of a slow link.
-	standbysAtOnce = 32
 )
 
 type network interface {
@@ -213,7 +209,7 @@ func fromAnyNode[T any](ctx context.Context, o *Observer, prove func(context.Con
 // those say that they have the block at height. Neither number is proven.
 func (o *Observer) DealersAt(ctx context.Context, c *committee.Committee, height uint64) (answered, have int) {
 	for _, reply := range o.ask(ctx, remote.Dealers(o.links, c), remote.StatusRequest{}) {
-		if reply == nil {
+		if reply.err != nil {
 			continue
 		}
 		answered++
@@ -239,35 +235,6 @@ func (o *Observer) Committee(ctx context.Context, epoch uint64) (*ledger.ProvenC
 		})
 		return c, err
 	})
-}
-
-// Ask returns a node's account, or nil if it gives none of this ledger.
-func (o *Observer) Ask(ctx context.Context, node committee.Node, r remote.StatusRequest) *remote.StatusReply {
-	return o.ask(ctx, []remote.Node{remote.At(o.links, node)}, r)[0]
-}
-
-// ask returns each node's account, or nil if it gives none of this ledger.
-func (o *Observer) ask(ctx context.Context, nodes []remote.Node, r remote.StatusRequest) []*remote.StatusReply {
-	return o.askInTurn(ctx, nodes, r, len(nodes))
-}
-
-// askInTurn is ask with at most so many questions open, each of which has its own time.
-func (o *Observer) askInTurn(ctx context.Context, nodes []remote.Node, r remote.StatusRequest, atOnce int) []*remote.StatusReply {
-	replies, open := make([]*remote.StatusReply, len(nodes)), make(chan struct{}, atOnce)
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		open <- struct{}{}
-		asking.Go(func() {
-			defer func() { <-open }()
-			ctx, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			if reply, err := account(ctx, node, r); err == nil && reply.Ledger == o.ledger() {
-				replies[i] = reply
-			}
-		})
-	}
-	asking.Wait()
-	return replies
 }
 
 func (o *Observer) ledger() digest.Hash { return o.verifier.Ledger() }
