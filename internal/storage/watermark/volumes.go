@@ -1,6 +1,8 @@
 package watermark
 
 import (
+	"slices"
+
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -8,7 +10,8 @@ import (
 
 // A node that is wiped need not read its whole archive again, if it has done so before. That too is in a file
 // of its own. If the file is lost or old, the node only reads more.
-const volumesSuffix = ".volumes"
+// The second file names the archives. The first stays in version 1, so that a node can be taken back to e4252846.
+const volumesSuffix, archivesSuffix = ".volumes", ".archives"
 
 // The bounds of a [Verified].
 const (
@@ -31,9 +34,15 @@ type ReadBack struct {
 }
 
 // Code implements wire.Value.
-func (v *Verified) Code(c *wire.Codec) {
+func (v *Verified) Code(c *wire.Codec) { v.codeAs(2, c) }
+
+// unnamed is a [Verified] in version 1, which has only how far its first archive was read.
+type unnamed struct{ Verified }
+
+func (u *unnamed) Code(c *wire.Codec) { u.codeAs(1, c) }
+
+func (v *Verified) codeAs(version uint8, c *wire.Codec) {
 	const maxSeat, maxName = 1 << 16, 1 << 16
-	version := uint8(2)
 	c.U8(&version)
 	c.Int(&v.Seat, maxSeat)
 	progress := func(r *ReadBack) {
@@ -42,7 +51,9 @@ func (v *Verified) Code(c *wire.Codec) {
 	}
 	switch version {
 	case 1:
-		v.Archives = make([]ReadBack, 1)
+		if len(v.Archives) == 0 {
+			v.Archives = make([]ReadBack, 1)
+		}
 		progress(&v.Archives[0])
 	case 2:
 		wire.Each(c, &v.Archives, MaxArchives, func(r *ReadBack) {
@@ -55,9 +66,17 @@ func (v *Verified) Code(c *wire.Codec) {
 	}
 }
 
-// Verified returns what SetVerified was last given, or the zero value.
-func (f *File) Verified() (v Verified) {
-	data, err := disk.Read(f.fs, f.path+volumesSuffix)
+// Verified returns what SetVerified was last given, or the zero value. If e4252846 has read further since, it returns that.
+func (f *File) Verified() Verified {
+	first, second := f.readVerified(volumesSuffix), f.readVerified(archivesSuffix)
+	if len(first.Archives) == 0 || !slices.ContainsFunc(second.Archives, func(r ReadBack) bool { return r.Volumes >= first.Archives[0].Volumes }) {
+		return first
+	}
+	return second
+}
+
+func (f *File) readVerified(suffix string) (v Verified) {
+	data, err := disk.Read(f.fs, f.path+suffix)
 	if err != nil || wire.Unmarshal(data, &v) != nil {
 		return Verified{}
 	}
@@ -66,5 +85,8 @@ func (f *File) Verified() (v Verified) {
 
 // SetVerified must not run beside itself.
 func (f *File) SetVerified(v Verified) error {
-	return disk.Replace(f.fs, f.path+volumesSuffix, wire.Marshal(&v))
+	if err := disk.Replace(f.fs, f.path+archivesSuffix, wire.Marshal(&v)); err != nil {
+		return err
+	}
+	return disk.Replace(f.fs, f.path+volumesSuffix, wire.Marshal(&unnamed{v}))
 }
