@@ -74,6 +74,17 @@ func (d *Decree) amendPools(r *genesis.Registry) error {
 	return nil
 }
 
+// CheckHeir is the check of an added node's operator, for a replacement. Blocks do not need it, so the authority's tools make it.
+func (d *Decree) CheckHeir(before *genesis.Registry) error {
+	sibling := func(n committee.Node) bool {
+		return n.Operator == d.Node.Operator && n.OperatorKey == d.Node.OperatorKey
+	}
+	if d.Act != ReplaceNode || slices.ContainsFunc(slices.Concat(before.Pools...), sibling) {
+		return nil
+	}
+	return checkOperator(before, d.Node)
+}
+
 // checkOperator keeps an operator from passing the limit on its seats under a second name.
 func checkOperator(r *genesis.Registry, newcomer committee.Node) error {
 	for _, pool := range r.Pools {
