@@ -46,6 +46,7 @@ func (rp *replica) openStoreAsItIs(dir string) (err error) {
 		SegmentBytes: rp.SegmentBytes, VolumeBytes: rp.Archive.VolumeBytes(), Recall: rp.recallVolume,
 		Admit: func(base *store.Base) error { // the catalogue is read no sooner, since opening the store may discard it
 			rp.cold = cold.NewReader(rp.Genesis, volume.ReadCatalogue(rp.FS, dir), rp.Archive.Archives...).KeepPins(rp.FS, dir)
+			rp.cold.KeepIn(rp.FS, rp.FS.PathJoin(rp.Dir, KeptDir), reserveOf)
 			return rp.checkBase(dir, base)
 		},
 	})

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -38,39 +37,38 @@ func (w refusalWatch) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 }
 
 func TestADealerThatWasAwayReturnsWhileTheOthersArchivesAreDown(t *testing.T) {
-	knownbug.Fails(t, 406, `it needs a block that only archives have`, func(t *testing.T) {
-		r := newJoinRig(t)
-		r.up()
-		away, others := r.Nodes()[3], r.Nodes()[:3]
-		r.stop(away)
-		for range 4 {
-			r.save(1)
+	r := newJoinRig(t)
+	r.up()
+	away, others := r.Nodes()[3], r.Nodes()[:3]
+	r.stop(away)
+	for range 4 {
+		r.save(1)
+	}
+	r.age()
+	for _, p := range others {
+		r.until(p, "dropped its volumes", func(*remote.StatusReply) bool { return r.baseOf(p).Gave(2) })
+	}
+	r.stop(others...)
+	sound := r.archive
+	r.archive = func(p devnet.Process) archiver.Options {
+		options := sound(p)
+		if p != away {
+			options.Archives[0] = downArchive{options.Archives[0]}
 		}
-		r.age()
-		for _, p := range others {
-			r.until(p, "dropped its volumes", func(*remote.StatusReply) bool { return r.baseOf(p).Gave(2) })
+		return options
+	}
+	r.start(others...)
+	for _, p := range others {
+		r.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
+	}
+	var refused atomic.Int64
+	r.network = func(_ devnet.Process, n peer.Network) peer.Network { return refusalWatch{n, &refused} }
+	r.start(away)
+	r.until(away, "caught up", func(s *remote.StatusReply) bool {
+		if !s.CaughtUp && refused.Load() >= 4*int64(len(others)) {
+			t.Fatal("it needs a block that only archives have")
 		}
-		r.stop(others...)
-		sound := r.archive
-		r.archive = func(p devnet.Process) archiver.Options {
-			options := sound(p)
-			if p != away {
-				options.Archives[0] = downArchive{options.Archives[0]}
-			}
-			return options
-		}
-		r.start(others...)
-		for _, p := range others {
-			r.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
-		}
-		var refused atomic.Int64
-		r.network = func(_ devnet.Process, n peer.Network) peer.Network { return refusalWatch{n, &refused} }
-		r.start(away)
-		r.until(away, "caught up", func(s *remote.StatusReply) bool {
-			if !s.CaughtUp && refused.Load() >= 4*int64(len(others)) {
-				t.Fatal("it needs a block that only archives have")
-			}
-			return s.CaughtUp
-		})
+		return s.CaughtUp
 	})
+	r.until(away, "held its columns", (*remote.StatusReply).Stocked)
 }

@@ -109,28 +109,14 @@ func (bf *backfill) awaitsOldVote(v *view) bool { return v.dealer && v.Tip.Heigh
 func (v *view) settledHeight() uint64 { return max(v.Tip.Height, readyLag) - readyLag }
 
 // judge reports whether another node may be wiped or given up on this one's word.
-// gaps are the oldest.
-func (bf *backfill) judge(v *view, h *holes, gaps []store.Gap) bool {
-	due := v.settledHeight()
+func (bf *backfill) judge(v *view, h *holes) bool {
+	due := max(v.settledHeight(), bf.judgedTips.step(v.Tip.Height, columnLag))
 	if v.dealer { // the last committee's machines may go once this one's are ready
 		due = max(due, v.Committee.First-1)
 	}
 	behind, unsure := bf.behind(v)
 	return v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
-		bf.provesVolumes() && bf.holdsUpTo(due) && (len(gaps) == 0 || gaps[0].Height > v.Tip.Height || bf.isRecent(v, gaps[0].Height))
-}
-
-// isRecent reports whether a block's columns may still be on their way.
-func (bf *backfill) isRecent(v *view, height uint64) bool {
-	dated := v.Tip.TimeMs
-	if height < v.Tip.Height {
-		b, err := bf.store.Block(height)
-		if err != nil {
-			return false
-		}
-		dated = b.Header.TimeMs
-	}
-	return time.Since(time.UnixMilli(int64(dated))) < columnLag
+		bf.provesVolumes() && bf.holdsUpTo(due)
 }
 
 // stocked returns judge's last verdict, unless that is of another seat or an earlier epoch. It waits for no disk.

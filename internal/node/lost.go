@@ -133,15 +133,15 @@ func (bf *backfill) takeStock() {
 			damaged++
 		}
 	}
-	var stuck remote.Stuck
-	var all []ledger.Span
+	batches := bf.archiver.Load().Stuck()
 	for _, s := range bf.backlog.Stuck() {
-		stuck.Count++
 		positions, _ := bf.store.Positions(s.Gap) // an error stops the store
-		all = append(all, positions...)
-		if len(stuck.Oldest) < remote.MaxStuck {
-			stuck.Oldest = append(stuck.Oldest, remote.StuckBatch{Batch: s.Batch, Height: s.Height, Positions: positions, Found: s.Found})
-		}
+		batches = append(batches, remote.StuckBatch{Batch: s.Batch, Height: s.Height, Positions: positions, Found: s.Found})
+	}
+	stuck := remote.Stuck{Count: len(batches), Oldest: slices.Clone(batches[:min(len(batches), remote.MaxStuck)])}
+	var all []ledger.Span
+	for _, b := range batches {
+		all = append(all, b.Positions...)
 	}
 	exact := ledger.Spans{}.With(all...)
 	stuck.Positions = exact.Joined(ledger.MaxSpans)
@@ -151,7 +151,7 @@ func (bf *backfill) takeStock() {
 		missing = fillPage
 	}
 	h := &holes{missing: missing, damaged: damaged, stuck: stuck, seat: v.seat, epoch: v.Committee.Epoch}
-	h.stocked = bf.judge(v, h, gaps)
+	h.stocked = bf.judge(v, h)
 	bf.holes.Store(h)
 	bf.judged.raise()
 }

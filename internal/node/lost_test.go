@@ -117,7 +117,7 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 
 // waitingForLostBatches runs a test on a dealer of a new committee that can get no column, and that has searched
 // for long enough, in simulated time, to report it. Each batch has one trade. It holds those at odd positions, and lacks the others.
-func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *ledgertest.Ledger, *node)) {
+func waitingForLostBatches(t *testing.T, cutOff bool, batches int, test func(*testing.T, *ledgertest.Ledger, *node)) {
 	l := ledgertest.New(t, 4)
 	var held []batch.ID
 	for range batches {
@@ -136,7 +136,7 @@ func waitingForLostBatches(t *testing.T, batches int, test func(*testing.T, *led
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		n := bare(l, l.State.Committee.Seats[0].Key)
-		n.ctx, n.store, n.Network, n.Log = ctx, history, &remnant{ledger: l}, slog.New(slog.DiscardHandler)
+		n.ctx, n.store, n.Network, n.Log = ctx, history, &remnant{cutOff: cutOff, ledger: l}, slog.New(slog.DiscardHandler)
 		n.metrics = newMetrics(n)
 		n.rotation.terms.add(&term{dealer: n.dealer, scope: l.State.Scope(l.State.Committee.Epoch), agenda: agenda.New(4)})
 		n.running.Go(n.backfill.fillColumns)
@@ -161,7 +161,11 @@ func postWriteOff(t *testing.T, l *ledgertest.Ledger, n *node, lost ledger.Spans
 }
 
 func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
-	waitingForLostBatches(t, 2, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+	eitherWay(t, aWriteOffThatIsNeverOrderedGivesNoBatchUp)
+}
+
+func aWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T, cutOff bool) {
+	waitingForLostBatches(t, cutOff, 2, func(t *testing.T, l *ledgertest.Ledger, n *node) {
 		postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
 		if !n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer votes, although no decree names position 4")
@@ -177,14 +181,22 @@ func TestAWriteOffThatIsNeverOrderedGivesNoBatchUp(t *testing.T) {
 		l.Add(ledger.Proposal{Notes: []ledger.Note{second}})
 		n.view.Store(n.newView(l.State, nil, nil))
 		time.Sleep(time.Minute)
-		if stuck := n.backfill.holes.Load().stuck; stuck.Count != 1 || stuck.Oldest[0].Positions.String() != "2" {
+		left := 1
+		if cutOff { // nothing is waived until a quorum has answered
+			left = 2
+		}
+		if stuck := n.backfill.holes.Load().stuck; stuck.Count != left || len(n.store.Missing(3)) != left || stuck.Oldest[0].Positions.String() != "2" {
 			t.Errorf("the ledger has written off only position 4, and the dealer reports %+v", stuck)
 		}
 	})
 }
 
 func TestAnExpiredWriteOffIsNotHeeded(t *testing.T) {
-	waitingForLostBatches(t, 1, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+	eitherWay(t, anExpiredWriteOffIsNotHeeded)
+}
+
+func anExpiredWriteOffIsNotHeeded(t *testing.T, cutOff bool) {
+	waitingForLostBatches(t, cutOff, 1, func(t *testing.T, l *ledgertest.Ledger, n *node) {
 		note := postWriteOff(t, l, n, ledger.Spans{{First: 2, Last: 2}})
 		if n.backfill.awaitsColumns(n.now()) {
 			t.Error("the dealer does not heed the write-off")
@@ -197,8 +209,12 @@ func TestAnExpiredWriteOffIsNotHeeded(t *testing.T) {
 }
 
 func TestOneWriteOffCanNameMoreBatchesThanAStatusLists(t *testing.T) {
+	eitherWay(t, oneWriteOffCanNameMoreBatchesThanAStatusLists)
+}
+
+func oneWriteOffCanNameMoreBatchesThanAStatusLists(t *testing.T, cutOff bool) {
 	const lost = remote.MaxStuck + 2
-	waitingForLostBatches(t, lost, func(t *testing.T, l *ledgertest.Ledger, n *node) {
+	waitingForLostBatches(t, cutOff, lost, func(t *testing.T, l *ledgertest.Ledger, n *node) {
 		var status remote.StatusReply
 		reply, err := n.status(t.Context(), peer.Caller{}, new(remote.StatusRequest))
 		if err := errors.Join(err, wire.Unmarshal(reply, &status)); err != nil {
@@ -269,12 +285,16 @@ func TestALostManifestCountsAsDamageEvenIfItsBatchIsWaived(t *testing.T) {
 
 // A manifest cannot be sought without its block. If no node has that either, the operator needs the batch's positions.
 func TestABatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T) {
+	eitherWay(t, aBatchIsNotStuckWhileItsBlockIsBeingMended)
+}
+
+func aBatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T, cutOff bool) {
 	l := ledgertest.New(t, 4)
 	offer := l.Offer(nil, l.Draft())
 	b := l.Add(ledger.Proposal{Offers: []ledger.Offer{offer}})
 	l.Add(ledger.Proposal{})
 	n := bare(l, l.State.Committee.Seats[0].Key)
-	n.ctx, n.store, n.Network, n.Log = t.Context(), rottedHistory(t, l, offer.Manifest, b), &remnant{ledger: l}, slog.New(slog.DiscardHandler)
+	n.ctx, n.store, n.Network, n.Log = t.Context(), rottedHistory(t, l, offer.Manifest, b), &remnant{cutOff: cutOff, ledger: l}, slog.New(slog.DiscardHandler)
 	n.FS, n.Genesis, n.metrics = disk.OS, l.Genesis, newMetrics(n)
 	defer n.sources.fetcher.Close()
 	stuckAfterFailing := func() bool {
@@ -296,6 +316,10 @@ func TestABatchIsNotStuckWhileItsBlockIsBeingMended(t *testing.T) {
 
 // Others may need its blocks and manifests as a last resort. It has no seat, and so no column to fetch.
 func TestARetiredNodeMendsItsManifestsAndGivesUpItsColumns(t *testing.T) {
+	eitherWay(t, aRetiredNodeMendsItsManifestsAndGivesUpItsColumns)
+}
+
+func aRetiredNodeMendsItsManifestsAndGivesUpItsColumns(t *testing.T, cutOff bool) {
 	l := ledgertest.New(t, 4)
 	first, second := l.Offer(nil, l.Draft()), l.Offer(nil, l.Draft())
 	l.Add(ledger.Proposal{Offers: []ledger.Offer{first, second}})
@@ -304,7 +328,7 @@ func TestARetiredNodeMendsItsManifestsAndGivesUpItsColumns(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		n := bare(l, sign.NewKey().Public())
 		n.ctx, n.store, n.Log = ctx, history, slog.New(slog.DiscardHandler)
-		n.Network = &remnant{ledger: l, columns: map[string]int{l.State.Committee.Seats[1].Address: 1}}
+		n.Network = &remnant{cutOff: cutOff, ledger: l, columns: map[string]int{l.State.Committee.Seats[1].Address: 1}}
 		n.metrics = newMetrics(n)
 		n.running.Go(n.backfill.fillColumns)
 		defer n.sources.fetcher.Close()
@@ -317,4 +341,32 @@ func TestARetiredNodeMendsItsManifestsAndGivesUpItsColumns(t *testing.T) {
 			t.Errorf("the manifest is mended: %v; left: %+v", mended, left)
 		}
 	})
+}
+
+// The ledger's dates and the simulated clock are decades apart, one way or the other.
+func TestAColumnIsLateByTheNodesOwnTimer(t *testing.T) {
+	for _, clockAhead := range []time.Duration{0, 100 * 365 * 24 * time.Hour} {
+		l := ledgertest.New(t, 4)
+		l.Add(ledger.Proposal{})
+		before := l.State
+		l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+		history := withoutColumns(t, l)
+		bubble.Test(t, func(t *testing.T) {
+			time.Sleep(clockAhead)
+			n := bare(l, l.State.Committee.Seats[0].Key)
+			n.store = history
+			n.backfill.proof.complete.Store(true)
+			expect := func(s *ledger.State, when string, want bool) {
+				n.view.Store(n.newView(s, nil, nil))
+				if n.backfill.takeStock(); n.backfill.holes.Load().stocked != want {
+					t.Errorf("with its clock %v ahead, %s, it is stocked: %v", clockAhead, when, !want)
+				}
+			}
+			n.view.Store(n.newView(before, nil, nil))
+			n.backfill.takeStock()
+			expect(l.State, "as the block comes", true)
+			time.Sleep(columnLag + time.Second)
+			expect(l.State, "once the column is late", false)
+		})
+	}
 }

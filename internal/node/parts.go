@@ -129,14 +129,15 @@ type backfill struct {
 	follower *follower
 	accuser  *accuser
 
-	proof     proof
-	archiver  atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
-	judged    signal                            // holes was replaced
-	filled    signal                            // a column was fetched
-	gathering *semaphore.Weighted               // bytes of the columns that may be gathered at once
-	idlers    sync.Map                          // by key, until when a pool mate is not waited for
-	backlog   backlog.Backlog                   // the gaps that could not be filled
-	holes     atomic.Pointer[holes]
+	proof      proof
+	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
+	judged     signal                            // holes was replaced
+	judgedTips trail                             // only for watchHoles
+	filled     signal                            // a column was fetched
+	gathering  *semaphore.Weighted               // bytes of the columns that may be gathered at once
+	idlers     sync.Map                          // by key, until when a pool mate is not waited for
+	backlog    backlog.Backlog                   // the gaps that could not be filled
+	holes      atomic.Pointer[holes]
 }
 
 // A dealer opens terms, hands them batches, ballots, notes and questions, and holds what they share.

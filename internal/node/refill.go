@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -45,6 +46,8 @@ func newArchiveHost(bf *backfill) archiveHost {
 func (h archiveHost) State() *ledger.State { return h.now().State }
 
 func (h archiveHost) CaughtUp() bool { return h.caughtUp.Load() }
+
+func (h archiveHost) Absent() []sign.PublicKey { return h.now().Handover.Overdue() }
 
 func (h archiveHost) Stocked() { h.changed.raise() }
 
@@ -178,13 +181,13 @@ func (h archiveHost) FetchColumns(ctx context.Context, id batch.ID, m *batch.Man
 	var found atomic.Pointer[[]batch.Column]
 	g := &gathering{backfill: h.backfill, id: id, manifest: m, seat: v.seat, deliver: func(columns []batch.Column) { found.Store(&columns) }}
 	err := h.get(ctx, h.columnsWant(v, m.ColumnSize()), g.ask)
-	_, heard := g.release()
+	good, heard := g.release()
 	heard.Add(v.seat)
 	if columns := found.Load(); columns != nil {
 		return *columns, nil
 	}
 	if heard.Len() >= m.Size().Quorum() {
-		return nil, errors.Join(archiver.ErrGone, err)
+		return nil, errors.Join(archiver.GoneError{Found: good}, err)
 	}
 	return nil, errors.Join(errors.New("too few seats have said what they have of it"), err)
 }

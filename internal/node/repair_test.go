@@ -163,6 +163,7 @@ type remnant struct {
 	ledger  *ledgertest.Ledger
 	columns map[string]int // by address, the seat whose columns are there
 	thief   string         // the address at which every answer is false
+	cutOff  bool           // the other addresses cannot be reached, where they would say that they hold nothing
 
 	mu     sync.Mutex
 	called []string
@@ -177,6 +178,8 @@ func (n *remnant) Call(_ context.Context, to peer.Addr, m peer.Method, request [
 	var id batch.ID
 	var reply []byte
 	switch {
+	case !holds && n.cutOff:
+		return nil, code.Unavailable
 	case !holds:
 		return nil, errNotHeld
 	case m == remote.Block && wire.Unmarshal(request, &height) == nil:
@@ -194,8 +197,18 @@ func (n *remnant) Call(_ context.Context, to peer.Addr, m peer.Method, request [
 	return reply, nil
 }
 
+// eitherWay runs a test beside peers that answer, and beside peers that are cut off.
+func eitherWay(t *testing.T, test func(t *testing.T, cutOff bool)) {
+	t.Run("peers answer", func(t *testing.T) { test(t, false) })
+	t.Run("peers are cut off", func(t *testing.T) { test(t, true) })
+}
+
 // The last copies of a batch may be on nodes that were replaced, of which one may be a thief's.
 func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
+	eitherWay(t, historyIsFetchedFromReplacedNodesAsALastResort)
+}
+
+func historyIsFetchedFromReplacedNodesAsALastResort(t *testing.T, cutOff bool) {
 	l := ledgertest.New(t, 4)
 	offer := l.Offer(nil, l.Draft())
 	before := l.State
@@ -236,7 +249,7 @@ func TestHistoryIsFetchedFromReplacedNodesAsALastResort(t *testing.T) {
 			}
 		}
 		bubble.Test(t, func(t *testing.T) {
-			n, network := bare(l, l.State.Registry.Pools[0][0].Key), &remnant{ledger: l, columns: c.columns, thief: thief}
+			n, network := bare(l, l.State.Registry.Pools[0][0].Key), &remnant{ledger: l, columns: c.columns, thief: thief, cutOff: cutOff}
 			n.ctx, n.store, n.Network, n.Log, n.Seeds = t.Context(), history, network, slog.New(slog.DiscardHandler), []string{moved}
 			n.view.Store(n.newView(restarted, nil, nil))
 			n.metrics = newMetrics(n)

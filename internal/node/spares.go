@@ -44,28 +44,28 @@ func (rp *replica) tendSpares() {
 }
 
 // supply returns a sitting dealer's own column of a batch, if this node's column and spares give it.
-func (rp *replica) supply(to sign.PublicKey, id batch.ID, own []batch.Column) []batch.Column {
-	v := rp.now()
+func (p past) supply(to sign.PublicKey, id batch.ID, own []batch.Column) []batch.Column {
+	v := p.now()
 	seat, sits := v.Committee.SeatOf(to)
 	if !sits {
 		return nil
 	}
-	return rp.supplySeat(seat, id, own)
+	return p.supplySeat(seat, id, own)
 }
 
-func (rp *replica) supplySeat(seat int, id batch.ID, own []batch.Column) []batch.Column {
+func (p past) supplySeat(seat int, id batch.ID, own []batch.Column) []batch.Column {
 	if len(own) != 1 || own[0].Seat == seat {
 		return nil
 	}
-	spares := rp.spares.Get(id, seat)
+	spares := p.spares.Get(id, seat)
 	if len(spares) == 0 {
 		return nil
 	}
-	m, err := rp.store.Manifest(id)
+	m, err := p.manifest(id) // after two renewals it may be in the archive, while the spares last by rounds
 	if err != nil {
 		return nil
 	}
-	return batch.Supply(rp.now().Ledger, m, seat, own[0], spares)
+	return batch.Supply(p.now().Ledger, m, seat, own[0], spares)
 }
 
 // A columnSource gives the columns that go with the blocks of one reply.
@@ -90,7 +90,7 @@ func (sv *server) columnSource(p past, to sign.PublicKey) columnSource {
 			return nil
 		}
 		claimed = height
-		return sv.supplySeat(seat, id, own(height, id))
+		return p.supplySeat(seat, id, own(height, id))
 	}
 }
 

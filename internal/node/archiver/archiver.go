@@ -77,21 +77,20 @@ type Host interface {
 	State() *ledger.State
 	// CaughtUp reports whether the node has reached the ledger's tip in this run. Until then a search that fails shows nothing.
 	CaughtUp() bool
+	// Absent returns the IDs of the nodes that the ledger shows to have missed a whole round.
+	Absent() []sign.PublicKey
 	// Stocked is called when the node has ceased to owe volumes, and when the answer of Whole or Fit has changed.
 	Stocked()
 	// FetchBlocks returns at least one and at most count blocks that have passed a check, and any of their manifests, if those are wanted.
 	FetchBlocks(ctx context.Context, first uint64, count int, manifests bool, check func([]ledger.Block) error) (*remote.BlocksReply, error)
 	FetchManifest(ctx context.Context, epoch uint64, c *batch.Certificate) (*batch.Manifest, error)
-	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild. It may fail with ErrGone.
+	// FetchColumns returns what this node's seat keeps of a batch, as a copy or by a rebuild. It may fail with a GoneError.
 	FetchColumns(ctx context.Context, id batch.ID, m *batch.Manifest) ([]batch.Column, error)
 	// FetchBundles is FetchColumns for many batches, in few requests. It leaves out any that takes a search of its own.
 	FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column
 	// CountHolders returns how many seats' dealers can show their column of a batch, or false if this node is not to ask.
 	CountHolders(ctx context.Context, id batch.ID, m *batch.Manifest) (seats int, asked bool)
 }
-
-// ErrGone means that a quorum of seats have said what they have of a batch, and that it is not enough.
-var ErrGone = errors.New("the seats have too few of its columns")
 
 // Config is what an Archiver needs.
 type Config struct {
@@ -127,6 +126,7 @@ type Archiver struct {
 	mu      sync.Mutex // never held during a request or a write
 	stocks  []*stock   // by archive
 	rescues map[uint64]rescue
+	stuck   map[batch.ID]stuckBatch
 }
 
 // New returns an Archiver that has not begun.
@@ -134,7 +134,7 @@ func New(c Config) *Archiver {
 	c.Options = c.withDefaults()
 	c.ScrubEvery = cmp.Or(c.ScrubEvery, scrub.DefaultEvery)
 	a := &Archiver{
-		Config: c, catalogue: c.Reader.Catalogue, rescues: make(map[uint64]rescue),
+		Config: c, catalogue: c.Reader.Catalogue, rescues: make(map[uint64]rescue), stuck: make(map[batch.ID]stuckBatch),
 		began: time.Now(), droppedBefore: c.Store.Base().Volumes, mark: c.Marks.Verified(),
 		stagger: rand.New(rand.NewChaCha8(c.Self)).Float64(), warnings: rate.NewLimiter(rate.Every(c.Wait/5), 4),
 	}

@@ -1,10 +1,10 @@
 package archiver
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/archive/s3/s3test"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/volume"
@@ -36,7 +36,7 @@ func TestThreeNodesShareARealBucketWithABadSibling(t *testing.T) {
 			for _, kind := range []volume.Kind{volume.Common, volume.Seals, 0} {
 				name := bad.catalogue.At(n).Name(r.Genesis.ID(), kind)
 				junk := forge(t, memory.copies[name][0], flipLast)
-				_, err := b.Put(t.Context(), name, bytes.NewReader(junk), int64(len(junk)))
+				_, err := archive.PutBytes(t.Context(), b, name, junk)
 				ok(t, err)
 			}
 		}

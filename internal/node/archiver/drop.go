@@ -30,6 +30,7 @@ const (
 type dropper struct {
 	*Archiver
 	loop   *loop
+	shelf  *shelf
 	states map[cold.File]*fileState // of the volumes that are packed and not dropped
 	failed map[*cold.Site]bool      // in this round
 
@@ -41,12 +42,14 @@ type dropper struct {
 
 func (a *Archiver) dropVolumes(ctx context.Context) {
 	d := &dropper{Archiver: a, loop: a.newLoop(ctx), states: make(map[cold.File]*fileState)}
+	d.shelf = a.openShelf(d.loop)
 	d.nextEpoch = time.Now().Add(time.Duration(a.stagger * float64(a.Wait)))
 	for d.loop.sleep(a.poll()) {
 		if time.Now().After(d.nextEpoch) {
 			d.epoch = a.Host.State().Committee.Epoch
 			d.nextEpoch = d.nextEpoch.Add((time.Since(d.nextEpoch)/a.Wait + 1) * a.Wait)
 		}
+		d.shelf.tidy()
 		if err := d.round(); !errors.Is(err, errReplaced) {
 			a.warn(ctx, "could not drop a volume", err)
 		}
@@ -179,6 +182,7 @@ func (d *dropper) drop(r *volume.Record) error {
 	if err := d.checkContinuity(); err != nil {
 		return err
 	}
+	d.shelf.keep(r.Number + 1)
 	if err := d.checkStillThere(r.Number); err != nil {
 		return err
 	}

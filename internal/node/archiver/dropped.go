@@ -36,6 +36,10 @@ type droppedSource struct {
 	run     remote.BlocksReply
 	columns map[batch.ID][]batch.Column
 	bundled uint64 // the last height whose columns were asked for in bundles
+
+	brief    bool  // an earlier refill has been through the whole file, so this one ends at a known loss
+	gone     error // of the first batch that the file cannot do without
+	searches int   // that have failed since
 }
 
 func (a *Archiver) dropped(l *loop, r *volume.Record, k volume.Kind, mayFetch bool) *droppedSource {
@@ -128,7 +132,16 @@ func (s *droppedSource) Manifest(height uint64, id batch.ID) (*batch.Manifest, e
 	return nil, fmt.Errorf("block %d does not list batch %v", height, id)
 }
 
+// Columns may leave out a batch that is not written off, in order to find the others. s.gone then says so.
 func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, error) {
+	columns, err := s.seekColumns(height, id)
+	if err == nil {
+		s.archiver.forgetStuck(id)
+	}
+	return columns, err
+}
+
+func (s *droppedSource) seekColumns(height uint64, id batch.ID) ([]batch.Column, error) {
 	a := s.archiver
 	if !s.lost {
 		columns, err := s.reader.Columns(s.loop.ctx, height, id, int(s.kind))
@@ -144,6 +157,9 @@ func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, err
 	}
 	if columns := s.columns[id]; columns != nil {
 		return columns, nil
+	}
+	if s.gone != nil && a.isStuck(id) { // one such search in each attempt shows whether their holders are back
+		return nil, volume.ErrWaived
 	}
 	m, err := s.Manifest(height, id)
 	if err != nil {
@@ -161,10 +177,22 @@ func (s *droppedSource) Columns(height uint64, id batch.ID) ([]batch.Column, err
 		return columns, nil
 	}
 	saved, unknown := a.savedBy(s.loop.ctx, id, m)
-	if unknown == nil && errors.Is(err, ErrGone) && a.Host.CaughtUp() && a.Host.State().WrittenOff.Covers(saved...) {
-		return nil, volume.ErrWaived
+	gone, answered := errors.AsType[GoneError](err)
+	err = fmt.Errorf("batch %v of block %d, with the positions %v: %w", id, height, saved, err)
+	if unknown != nil || !answered || !a.Host.CaughtUp() {
+		return nil, err
 	}
-	return nil, fmt.Errorf("batch %v of block %d, with the positions %v: %w", id, height, saved, err)
+	known := a.isStuck(id)
+	a.noteStuck(stuckBatch{remote.StuckBatch{Batch: id, Height: height, Positions: saved, Found: gone.Found}, s.record.Number})
+	if s.gone != nil {
+		s.searches++
+	} else if !a.Host.State().WrittenOff.Covers(saved...) {
+		s.gone = err
+	}
+	if s.gone != nil && s.brief && known || s.searches >= newPerRefill {
+		return nil, err
+	}
+	return nil, volume.ErrWaived
 }
 
 // fetchBundles replaces the columns that were fetched ahead by those of some blocks from a height on.
@@ -190,5 +218,8 @@ func (s *droppedSource) fetchBundles(height uint64) error {
 	}
 	defer s.loop.wake()
 	s.columns, s.bundled = s.archiver.Host.FetchBundles(s.loop.ctx, ids, manifests), height-1
+	for id := range s.columns {
+		s.archiver.forgetStuck(id)
+	}
 	return nil
 }

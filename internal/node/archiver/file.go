@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,7 @@ type fileState struct {
 	metFalse bool      // a copy was false, so new ones are read at once too
 	skim     bool      // its pages' hashes are check enough
 	young    bool      // it was in doubt when the last run ended, so its copy may be new
+	combed   bool      // a refill has asked for each of its batches
 	mended   bool      // it was lost, and a new copy has been read once
 
 	nextLook time.Time // no listing before then would change anything
@@ -199,11 +201,11 @@ func (a *Archiver) put(l *loop, f *fileState) error {
 		return err
 	}
 	r := a.catalogue.At(f.Volume)
-	size, write, err := a.prepare(l, r, f)
+	write, err := a.prepare(l, r, f)
 	if err != nil {
 		return sourceError{err}
 	}
-	c, err := f.Site.Store(l.ctx, r, f.Kind, size, write)
+	c, err := f.Site.Store(l.ctx, r, f.Kind, write)
 	if err != nil {
 		return err
 	}
@@ -216,27 +218,27 @@ func (a *Archiver) put(l *loop, f *fileState) error {
 	return nil
 }
 
-// prepare returns the size of a file, and a function that writes it.
-func (a *Archiver) prepare(l *loop, r *volume.Record, f *fileState) (size int64, write func(io.Writer) error, err error) {
+// prepare returns a function that writes a file.
+func (a *Archiver) prepare(l *loop, r *volume.Record, f *fileState) (write func(io.Writer) error, err error) {
 	previous := a.catalogue.Before(r)
 	if r.Number < a.Store.Base().Volumes { // its parts come over the network, and so only once
 		if f.made == nil {
 			var file bytes.Buffer
-			if f.remade, err = volume.Write(&file, a.dropped(l, r, f.Kind, true), previous, r, f.Kind); err != nil {
-				return 0, nil, err
+			src := a.dropped(l, r, f.Kind, true)
+			src.brief = f.combed
+			root, err := volume.Write(&file, src, previous, r, f.Kind)
+			f.combed = f.combed || err == nil
+			if err := cmp.Or(src.gone, err); err != nil {
+				return nil, err
 			}
-			f.made = file.Bytes()
+			f.remade, f.made = root, file.Bytes()
 		}
-		return int64(len(f.made)), func(to io.Writer) error { _, err := to.Write(f.made); return err }, nil
+		return func(to io.Writer) error { _, err := to.Write(f.made); return err }, nil
 	}
-	// The history is read twice, so that a file takes neither memory nor room on a disk that may be nearly full.
-	src := a.local(l)
-	defer src.Return()
-	size, err = volume.Size(src, r, f.Kind)
-	return size, func(to io.Writer) error {
+	return func(to io.Writer) error {
 		src := a.local(l)
 		defer src.Return()
 		_, err := volume.Write(pacedWriter{to, l}, src, previous, r, f.Kind)
 		return err
-	}, err
+	}, nil
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
 )
@@ -169,6 +171,7 @@ func (m *mender) mend(f *fileState) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		delete(m.rescues, f.Volume)
+		maps.DeleteFunc(m.stuck, func(_ batch.ID, b stuckBatch) bool { return b.volume == f.Volume })
 	}
 	return nil
 }

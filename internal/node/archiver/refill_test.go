@@ -26,9 +26,9 @@ func (c *counted) Read(ctx context.Context, version archive.Copy, buf []byte, of
 	return c.Archive.Read(ctx, version, buf, offset)
 }
 
-func (c *counted) Put(ctx context.Context, name string, data io.Reader, size int64) (archive.Copy, error) {
+func (c *counted) Put(ctx context.Context, name string, data io.Reader, sum archive.Sum) (archive.Copy, error) {
 	c.puts.Add(1)
-	return c.Archive.Put(ctx, name, data, size)
+	return c.Archive.Put(ctx, name, data, sum)
 }
 
 // Each search that fails has asked every node of the ledger.
@@ -151,11 +151,11 @@ type choosy struct {
 	refused atomic.Value
 }
 
-func (c *choosy) Put(ctx context.Context, name string, data io.Reader, size int64) (archive.Copy, error) {
+func (c *choosy) Put(ctx context.Context, name string, data io.Reader, sum archive.Sum) (archive.Copy, error) {
 	if c.refused.Load() == name {
 		return archive.Copy{}, errors.New("that name is a folder")
 	}
-	return c.bucket.Put(ctx, name, data, size)
+	return c.bucket.Put(ctx, name, data, sum)
 }
 
 func TestOneNameThatIsRefusedHoldsUpNoOtherFile(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -45,6 +46,8 @@ type rig struct {
 	peersAway  atomic.Bool
 	blackout   atomic.Bool              // no node has caught up
 	withheld   atomic.Pointer[batch.ID] // no other node has it
+	alsoLost   sync.Map                 // more such batches
+	absent     atomic.Bool              // some node is
 	searches   atomic.Int64             // for blocks and columns
 	searchTime atomic.Int64             // that each takes
 }
@@ -123,6 +126,7 @@ func (m *member) restart(archives ...archive.Archive) *member {
 
 func (r *rig) openMarked(fsys disk.FS, i int, mark watermark.Verified, archives ...archive.Archive) *member {
 	reader := cold.NewReader(r.Genesis, volume.ReadCatalogue(fsys, "/history"), archives...).KeepPins(fsys, "/history")
+	reader.KeepIn(fsys, "/kept", func(uint64) uint64 { return 0 })
 	s, err := store.OpenWith(fsys, "/history", store.Options{SegmentBytes: 16 << 10, Recall: func(number uint64) (*volume.Index, []*ledger.Block, error) {
 		return reader.Recall(r.t.Context(), number)
 	}})
@@ -168,6 +172,19 @@ func (r *rig) search() error {
 	return nil
 }
 
+func (r *rig) withholds(id batch.ID) bool {
+	_, lost := r.alsoLost.Load(id)
+	withheld := r.withheld.Load()
+	return lost || withheld != nil && *withheld == id
+}
+
+func (m *member) Absent() (ids []sign.PublicKey) {
+	if m.rig.absent.Load() {
+		ids = append(ids, m.rig.Genesis.Pools[3][1].Key)
+	}
+	return ids
+}
+
 func (m *member) Stocked() {}
 
 func (m *member) CaughtUp() bool { return !m.rig.blackout.Load() }
@@ -202,8 +219,8 @@ func (m *member) FetchColumns(_ context.Context, id batch.ID, _ *batch.Manifest)
 	if err := m.rig.search(); err != nil {
 		return nil, err
 	}
-	if withheld := m.rig.withheld.Load(); withheld != nil && *withheld == id {
-		return nil, ErrGone
+	if m.rig.withholds(id) {
+		return nil, GoneError{}
 	}
 	return []batch.Column{m.rig.Column(id, m.seat)}, nil
 }
@@ -215,10 +232,9 @@ func (m *member) FetchBundles(_ context.Context, ids []batch.ID, _ []*batch.Mani
 	}
 	columns := make(map[batch.ID][]batch.Column)
 	for _, id := range ids[1:] {
-		columns[id] = []batch.Column{m.rig.Column(id, m.seat)}
-	}
-	if withheld := m.rig.withheld.Load(); withheld != nil {
-		delete(columns, *withheld)
+		if !m.rig.withholds(id) {
+			columns[id] = []batch.Column{m.rig.Column(id, m.seat)}
+		}
 	}
 	return columns
 }
@@ -325,7 +341,8 @@ func (b *bucket) serve(ctx context.Context, do func() error) (err error) {
 func (b *bucket) String() string                  { return "bucket" }
 func (b *bucket) Check(ctx context.Context) error { return b.serve(ctx, func() error { return nil }) }
 
-func (b *bucket) Put(ctx context.Context, name string, from io.Reader, size int64) (c archive.Copy, _ error) {
+func (b *bucket) Put(ctx context.Context, name string, from io.Reader, sum archive.Sum) (c archive.Copy, _ error) {
+	size := sum.Size
 	data, err := io.ReadAll(from)
 	if err != nil || int64(len(data)) != size {
 		return c, errors.New("the body is cut short")

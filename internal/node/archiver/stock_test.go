@@ -329,6 +329,11 @@ func (m *member) scrub() (found int) {
 }
 
 func TestSiblingsThatScrubOnDifferentDaysReadEveryFile(t *testing.T) {
+	t.Run("all have their turn at the same files", func(t *testing.T) { siblingsScrub(t, func(int) int { return 3 }) })
+	t.Run("unevenly", func(t *testing.T) { siblingsScrub(t, func(i int) int { return i%2*3 + i/4 }) })
+}
+
+func siblingsScrub(t *testing.T, daysAfter func(sibling int) int) {
 	simulate(t, func(t *testing.T, r *rig) {
 		const siblings = 8
 		b := newBucket()
@@ -352,7 +357,7 @@ func TestSiblingsThatScrubOnDifferentDaysReadEveryFile(t *testing.T) {
 			for f := range maps.Keys(m.stocks[0].flaws) {
 				found[[2]int{int(f.Volume), int(f.Kind)}] = true
 			}
-			time.Sleep(3 * 24 * time.Hour) // so that all have their turn at the same files
+			time.Sleep(time.Duration(daysAfter(i)) * 24 * time.Hour)
 		}
 		if want := droppable * 5; len(found) != want {
 			t.Errorf("one pass of each found %d of %d files", len(found), want)

@@ -5,8 +5,11 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 )
 
@@ -14,8 +17,8 @@ import (
 type Archive interface {
 	// Check fails if the archive is away, or is not set up to keep every copy.
 	Check(ctx context.Context) error
-	// Put adds a copy of so many bytes under a name. It destroys no other copy.
-	Put(ctx context.Context, name string, data io.Reader, size int64) (Copy, error)
+	// Put adds a copy under a name, or none if the data is cut short. It destroys no other copy.
+	Put(ctx context.Context, name string, data io.Reader, sum Sum) (Copy, error)
 	// List returns the copies under a name, the oldest first.
 	List(ctx context.Context, name string) ([]Copy, error)
 	// Read fills buf from an offset of a copy.
@@ -39,4 +42,32 @@ var ErrUnsafe = errors.New("until then nothing counts as kept there")
 type Copy struct {
 	Name, Version string
 	Size          int64
+}
+
+// A Sum describes a file before it is sent, so that a store can refuse what does not arrive whole.
+type Sum struct {
+	Size   int64
+	SHA256 [sha256.Size]byte
+}
+
+// SumOf returns the sum of what write writes.
+func SumOf(write func(io.Writer) error) (Sum, error) {
+	s := summer{Hash: sha256.New()}
+	err := write(&s)
+	return Sum{s.size, [sha256.Size]byte(s.Sum(nil))}, err
+}
+
+// PutBytes is Put for a file in memory.
+func PutBytes(ctx context.Context, a Archive, name string, data []byte) (Copy, error) {
+	return a.Put(ctx, name, bytes.NewReader(data), Sum{int64(len(data)), sha256.Sum256(data)})
+}
+
+type summer struct {
+	hash.Hash
+	size int64
+}
+
+func (s *summer) Write(p []byte) (int, error) {
+	s.size += int64(len(p))
+	return s.Hash.Write(p)
 }

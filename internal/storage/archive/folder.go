@@ -93,7 +93,8 @@ func (f *Folder) Check(ctx context.Context) error {
 }
 
 // Put implements Archive. The copy is durable when it returns.
-func (f *Folder) Put(ctx context.Context, name string, data io.Reader, size int64) (Copy, error) {
+func (f *Folder) Put(ctx context.Context, name string, data io.Reader, sum Sum) (Copy, error) {
+	size := sum.Size
 	return await(ctx, f, func() (Copy, error) {
 		if err := f.checkRoom(size); err != nil {
 			return Copy{}, err

@@ -19,12 +19,12 @@ func (crowded) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestABareMountPointDoesNotFillTheDiskBeneath(t *testing.T) {
 	fsys := crowded{disktest.NewMem()}
-	if _, err := NewFolder(fsys, "/archive").Put(t.Context(), "file", strings.NewReader("x"), 1); err == nil {
+	if _, err := NewFolder(fsys, "/archive").Put(t.Context(), "file", strings.NewReader("x"), Sum{Size: 1}); err == nil {
 		t.Error("a folder without its label took the room")
 	}
 	folder, err := CreateFolder(fsys, "/archive")
 	if err == nil {
-		_, err = folder.Put(t.Context(), "file", strings.NewReader("x"), 1)
+		_, err = folder.Put(t.Context(), "file", strings.NewReader("x"), Sum{Size: 1})
 	}
 	if err != nil {
 		t.Error(err)

@@ -42,6 +42,7 @@ var errNoCopy = errors.New("no copy is there")
 type Reader struct {
 	Catalogue *volume.Catalogue
 	Sites     []*Site
+	Kept      *Kept // or nil
 
 	ledger     digest.Hash
 	founders   *committee.Committee
@@ -94,7 +95,7 @@ func (r *Reader) Without(away map[*Site]bool) *Reader {
 		return r
 	}
 	return &Reader{
-		Catalogue: r.Catalogue, Sites: sites, ledger: r.ledger, founders: r.founders, doubts: make(map[File]bool),
+		Catalogue: r.Catalogue, Sites: sites, Kept: r.Kept, ledger: r.ledger, founders: r.founders, doubts: make(map[File]bool),
 		files: r.files, pages: r.pages, committees: r.committees, places: r.places,
 	}
 }
@@ -132,6 +133,9 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 		return 0
 	}
 	sites := slices.Clone(r.Sites)
+	if r.Kept.has(v.Number) {
+		sites = append(sites, &r.Kept.Site)
+	}
 	slices.SortStableFunc(sites, func(a, b *Site) int { return rank(a) - rank(b) })
 	var failures error
 	for i, site := range sites {
@@ -206,7 +210,9 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.doubts[file] = true
+	if slices.Contains(r.Sites, site) {
+		r.doubts[file] = true
+	}
 	return fmt.Errorf("%v: %w", site, failure)
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,7 +81,7 @@ func (s *Site) CheckKeeps(ctx context.Context) error {
 // TakesPuts reports whether the archive takes one byte, under a name that nothing reads.
 func (s *Site) TakesPuts(ctx context.Context) bool {
 	err := s.request(ctx, requestTimeout, func(ctx context.Context) error {
-		_, err := s.Put(ctx, volume.Prefix(s.ledger)+"trial", strings.NewReader("\n"), 1)
+		_, err := archive.PutBytes(ctx, s, volume.Prefix(s.ledger)+"trial", []byte("\n"))
 		return err
 	})
 	return err == nil
@@ -113,8 +112,12 @@ func (s *Site) Open(ctx context.Context, r *volume.Record, k volume.Kind, c arch
 	return f, err
 }
 
-// Store puts a volume's file, of so many bytes, as write makes it.
-func (s *Site) Store(ctx context.Context, r *volume.Record, k volume.Kind, size int64, write func(io.Writer) error) (c archive.Copy, err error) {
+// Store puts a volume's file as write makes it. It calls that twice, so that a file takes neither memory nor room on a disk.
+func (s *Site) Store(ctx context.Context, r *volume.Record, k volume.Kind, write func(io.Writer) error) (c archive.Copy, err error) {
+	sum, err := archive.SumOf(write)
+	if err != nil {
+		return c, err
+	}
 	from, to := io.Pipe()
 	written := make(chan error, 1)
 	ctx, cancel := context.WithCancel(ctx)
@@ -127,8 +130,8 @@ func (s *Site) Store(ctx context.Context, r *volume.Record, k volume.Kind, size 
 		to.CloseWithError(err)
 		written <- err
 	}()
-	err = s.request(ctx, 2*requestTimeout+time.Duration(size/leastPutRate)*time.Second, func(ctx context.Context) (err error) {
-		c, err = s.Put(ctx, r.Name(s.ledger, k), from, size)
+	err = s.request(ctx, 2*requestTimeout+time.Duration(sum.Size/leastPutRate)*time.Second, func(ctx context.Context) (err error) {
+		c, err = s.Put(ctx, r.Name(s.ledger, k), from, sum)
 		return err
 	})
 	from.Close()

@@ -155,7 +155,7 @@
 //
 //   - Their end. A round's logs are removed once a committee of the second draw after it, or of a later one, sits.
 //     A draw that lapsed counts too. A renewal removes none. Test: TestSparesGoAtTheSecondDrawAfterThem.
-//   - The cap. They take at most 64 GiB, 2²⁰ batches, and a sixteenth of the space that would be free without them,
+//   - The cap. They take at most 64 GiB, 2²⁰ batches, and half of the space that would be free without them,
 //     beyond the disk's reserve. Logs are dropped to make room, which raises an alarm. Free space is read for each
 //     new log, and every 10 s. Test: TestSparesStayUnderTheirCapByDroppingTheOldest,
 //     TestSparesGiveWayAsTheDiskFills, TestSilentSeatsFillNoDiskAndStopNoSaving.

@@ -119,9 +119,15 @@ func (g *grower) growTo(volumes uint64) {
 		r, err := p.Finish()
 		g.packing += time.Since(began)
 		must(g.t, errors.Join(err, g.catalogue.Append(*r)))
-		seals, noSeals := volume.Size(src, r, volume.Seals)
-		seat, noSeat := volume.Size(src, r, 30)
-		must(g.t, errors.Join(noSeals, noSeat))
+		size := func(k volume.Kind) int64 {
+			sum, err := archive.SumOf(func(to io.Writer) error {
+				_, err := volume.Write(to, src, nil, r, k)
+				return err
+			})
+			must(g.t, err)
+			return sum.Size
+		}
+		seals, seat := size(volume.Seals), size(30)
 		// Nine seats' pools span two operators, as `genesis assemble` lays 600 nodes out.
 		g.archived += growthOperators*(int64(r.Size)+seals) + (growthSeats+growthOperators-1)*seat
 		if n := g.catalogue.Len(); n%volumesPerEpoch == 0 {
@@ -221,9 +227,7 @@ func BenchmarkVolume(b *testing.B) {
 	site := &cold.Site{Archive: archive.NewFolder(disk.OS, b.TempDir())}
 	for _, k := range []volume.Kind{volume.Common, 30} {
 		put := func() archive.Copy {
-			size, err := volume.Size(src, r, k)
-			must(b, err)
-			c, err := site.Store(b.Context(), r, k, size, func(to io.Writer) error {
+			c, err := site.Store(b.Context(), r, k, func(to io.Writer) error {
 				_, err := volume.Write(to, src, first, r, k)
 				return err
 			})

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"syscall"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -47,7 +48,7 @@ func (s *Store) load(fsys disk.FS, dir string) (err error) {
 		return err
 	}
 	s.lock, err = fsys.Lock(fsys.PathJoin(dir, "lock"))
-	if errors.Is(err, plain.ErrNoLocks) {
+	if errors.Is(err, plain.ErrNoLocks) || errors.Is(err, syscall.EROFS) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("is another process using it? %w", err)

@@ -24,8 +24,8 @@ import (
 const (
 	// DefaultSpareBytes holds a round at the grid's peak with a third of the seats silent.
 	DefaultSpareBytes = 64 << 30
-	// Spares take at most one part in freeParts of the space that they would otherwise leave free.
-	freeParts = 16
+	// Spares take at most one part in freeParts of the space that they would otherwise leave free. They give way as that shrinks.
+	freeParts = 2
 	// maxSpareBatches bounds the memory that says where spares are, to about 100 MB.
 	maxSpareBatches = 1 << 20
 

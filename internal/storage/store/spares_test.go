@@ -410,3 +410,18 @@ func TestTheSparesOfEarlierRunsKeepNoFolderOpen(t *testing.T) {
 		t.Errorf("the spares are lost, or %d folders are open", *fsys.open)
 	}
 }
+
+func TestSparesAreNotDroppedFromADiskThatIsMostlyIdle(t *testing.T) {
+	roomy := NewSpares(disktest.NewMem(), sparesDir, 0)
+	var room int64
+	s := NewSpares(fillingDisk{disktest.NewMem(), &room}, sparesDir, 0)
+	s.Reserve = func(uint64) uint64 { return fillingReserve }
+	for _, spares := range []*Spares{roomy, s} {
+		for i := range 200 {
+			if err := putSpares(spares, 1, i); err != nil || spares.Dropped() > 0 {
+				t.Fatalf("with %d bytes free, %d of spares are kept and %d dropped: %v", room, spares.Bytes(), spares.Dropped(), err)
+			}
+		}
+		room = 3 * roomy.Bytes()
+	}
+}

@@ -69,8 +69,7 @@ type Writer struct {
 	size  int64
 	err   error
 
-	value    []byte // for encode
-	unhashed bool   // only the size is wanted
+	value []byte // for encode
 }
 
 // NewWriter returns a Writer that writes whole pages to w.
@@ -101,9 +100,7 @@ func (w *Writer) endPage() {
 	}
 	ref := &w.table[len(w.table)-1]
 	ref.size = len(w.page)
-	if !w.unhashed {
-		ref.hash = digest.Sum(digest.VolumePage, w.page)
-	}
+	ref.hash = digest.Sum(digest.VolumePage, w.page)
 	w.write(w.page)
 	w.page = w.page[:0]
 }

@@ -207,15 +207,6 @@ func Write(to io.Writer, src Source, previous, r *Record, k Kind) (root digest.H
 	return root, err
 }
 
-// Size returns how much Write would write. It hashes nothing.
-func Size(src Source, r *Record, k Kind) (size int64, err error) {
-	if k == Common {
-		return int64(r.Size), nil
-	}
-	_, size, err = writeOwn(&Writer{to: io.Discard, unhashed: true}, src, r, k)
-	return size, err
-}
-
 // writeOwn writes a file of seals or of columns.
 func writeOwn(out *Writer, src Source, r *Record, k Kind) (root digest.Hash, size int64, err error) {
 	for height := r.FirstHeight; height <= r.LastHeight && err == nil; height++ {

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os/exec"
@@ -25,9 +26,13 @@ func ok(t *testing.T, err error) {
 
 func put(t *testing.T, a archive.Archive, name string, data []byte) archive.Copy {
 	t.Helper()
-	c, err := a.Put(t.Context(), name, io.MultiReader(bytes.NewReader(data)), int64(len(data)))
+	c, err := a.Put(t.Context(), name, io.MultiReader(bytes.NewReader(data)), sumOf(data))
 	ok(t, err)
 	return c
+}
+
+func sumOf(data []byte) archive.Sum {
+	return archive.Sum{Size: int64(len(data)), SHA256: sha256.Sum256(data)}
 }
 
 func wantCopy(t *testing.T, a archive.Archive, c archive.Copy, want []byte) {
@@ -50,7 +55,7 @@ func TestABucketAndAFolderKeepEveryCopy(t *testing.T) {
 		ok(t, a.Check(t.Context()))
 		first, second := put(t, a, "l/1.seat-01", large), put(t, a, "l/1.seat-01", []byte("junk"))
 		put(t, a, "l/1.seat-010", []byte("a neighbour"))
-		if _, err := a.Put(t.Context(), "l/1.seat-01", strings.NewReader("short"), 6); err == nil {
+		if _, err := a.Put(t.Context(), "l/1.seat-01", strings.NewReader("short"), sumOf([]byte("shorts"))); err == nil {
 			t.Errorf("%v took a file that was cut short", a)
 		}
 		wantCopy(t, a, first, large)
@@ -145,5 +150,18 @@ func TestNothingThatMembersRunLinksTheClient(t *testing.T) {
 	deps, err := exec.Command("go", "list", "-deps", module+"client", module+"deal", module+"office", module+"cmd/sealed-agent", module+"examples/...").Output()
 	if ok(t, err); bytes.Contains(deps, []byte("minio-go")) {
 		t.Error("the SDK or the agent imports minio-go")
+	}
+}
+
+func TestABucketKeepsNoFileThatChangedOnTheWay(t *testing.T) {
+	t.Parallel()
+	bucket, file := s3test.Start(t).Open("north"), make([]byte, 1<<20)
+	sum := sumOf(file)
+	file[len(file)/2]++
+	if _, err := bucket.Put(t.Context(), "l/1.seat-01", bytes.NewReader(file), sum); err == nil {
+		t.Error("the bucket took it")
+	}
+	if copies, err := bucket.List(t.Context(), "l/1.seat-01"); len(copies) > 0 || err != nil {
+		t.Errorf("the bucket lists %v: %v", copies, err)
 	}
 }
