@@ -65,14 +65,13 @@ A tester, a model, then attacked the design on real processes, and found six fau
 |---|---|
 | A bucket that loses its latest writes, or is full or read-only | Played on real processes, with folders. Fixed as bugs 388, 389 and 399 |
 | A second loss during a survey starts no other | Fixed, by reading |
-| A put has no checksum | Its harm is fixed as bug 388. The cut-off copy stays |
+| A put has no checksum | Fixed as bugs 388 and 531 |
 | A lifecycle rule removes old versions | Not run. It would show as a loss |
 | A node with no index waits 30 s for a hung first archive before it asks the second | Left. Its metrics now show the wait |
 | Saving nearly stopped for 20 s while every archive refilled | Not traced. It was seen once, with 64 dealers |
 
 ## What is left
 
-- e4252846 cannot read the new mark. After going back to it a node offers no keys until it has read its archive, so go back only while that is up.
 - An archive that has lost columns and refuses them keeps its nodes from offering keys. That is meant.
 - Evidence is up to 20 s old, and a loss of a few files under a running node waits for a probe, a read or the scrub.
 - A sibling that surveys just after another has put a file counts it at once, except in a move.

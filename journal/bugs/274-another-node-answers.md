@@ -10,7 +10,7 @@
 
 **Fix.** A question about a named node goes only over a link whose other end goes by that node's ID. That covers `status`, `apply`, `retire-node`, the console, and `audit`, `log` and `handovers` with `--node NAME`. A dealer counts as voting or taking trades only if it proves its seat's voting key.
 
-A standby's present key is in no record that a stranger can have proven, so its ID is only stated. That stops every mistake, but not someone who holds its address and lies on purpose. Such a liar can do no more than the node itself could, whose status is its own word.
+A standby's ID was then only stated, which is [530](530-a-standby-only-stated-its-id.md).
 
 **Cost.** None.
 

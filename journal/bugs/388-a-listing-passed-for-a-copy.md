@@ -14,4 +14,4 @@
 
 **Cost.** A node is ready later after a start, by one to three requests for each file, and five minutes later after a refill.
 
-**What is left.** A put carries no checksum, so Versity Gateway still keeps one that is cut off. It is found false and replaced, but raises `SealedArchiveFalseCopy` and takes room.
+The cut-off copy itself is [531](531-puts-without-a-checksum.md).

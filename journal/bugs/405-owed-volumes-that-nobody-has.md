@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** `sealed status` does not list these positions as stuck. A volume has a million trades, of which few may be lost, and unmounted archives look the same, so a write-off of all that is stuck must not include them.
+That `sealed status` did not list these positions is [532](532-lost-volumes-were-not-stuck.md).

@@ -1,6 +1,6 @@
 # 406. A dealer that was away cannot return while all the others' archives are down
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -8,12 +8,10 @@
 
 **Cause.** Its next block is only in the archives. A snapshot would not help, since its trade IDs come from there too, and a dealer without those could vote to save a trade twice.
 
-**Fix.** None yet. Three ways were weighed, and none was built.
+**Fix.** While the ledger shows a node to be overdue, the others keep what they drop on their own disks, and serve it when their archives fail. See [the design](../absent-nodes.md).
 
-| Way | Why not |
-|---|---|
-| Drop nothing that a sitting dealer still needs | One liar could fill every disk, and a wiped dealer gains nothing |
-| Keep each volume's table and last sections on the disk | 27 more bytes a trade, which doubles a node's growth |
-| Serve the IDs from the index, vouched for by t dealers | The best. It needs a new message, a store that can skip ahead without giving up the columns that it has yet to archive, and a vote while volumes are owed |
+**Tests.** `TestADealerThatWasAwayReturnsWhileTheOthersArchivesAreDown`, `TestADealerThatWasAwaySavesTradesThoughEveryOtherArchiveFails`, `TestVolumesAreKeptUntilAnAbsentNodeHasHadTimeToFetchThem` and `TestKeptVolumesGiveWayAsTheDiskFills`. The tester's case now gets its receipt.
 
-**Tests.** `TestADealerThatWasAwayReturnsWhileTheOthersArchivesAreDown`, which is expected to fail.
+**Cost.** While any node is absent, each other writes its volumes once more, and uses up to 64 GiB or a quarter of its idle disk.
+
+**What is left.** An absence that outlasts that room, which is about four hours at the peak by arithmetic; one that spans only renewals; and a wiped node. `TestADealerThatWasAwayForLongerThanVolumesAreKeptReturns` is expected to fail.

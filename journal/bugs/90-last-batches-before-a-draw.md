@@ -10,6 +10,8 @@
 
 **Fix.** The cover of bug 89 helps by luck: if an acknowledger of the batch keeps its seat and is in reach, the new dealer gets its column from that one's spares. A draw need leave none of them seated, and for that case no safe fix is known, and none was built. Any 22 new dealers may include only one of the 43 that voted first, so that one would have to hold the whole of those batches before its vote. That is about 0.7 GB for each dealer at the peak, and 21 silent winners could force the pause that it takes at every handover. This is an argument from cost, and no proof that a fix cannot exist.
 
+A later attempt had winners offer only with every column up to the tip. The test failed just as before, since a winner that does not offer takes its seat all the same. [That case has a bound](../absent-nodes.md#what-no-design-can-do).
+
 **Tests.** `TestANewDealerWhoseRepairsWereSlowServesTheLastTradeBeforeItsDraw` is expected to fail, with `2 honest dealers are in reach, and cannot serve a saved trade`. Its control is `TestANewDealerServesTheLastTradeBeforeItsDraw`. `TestANewDealerGetsItsColumnFromAnAcknowledgerThatStays` shows the part that the cover cures.
 
 The first test used to take the dealer of seat 1 as the other one, whether or not that was new. With the cover it then passed in 7 runs of 12, exactly those in which that dealer had kept its seat. It now draws until both dealers are new, with the same assertion and limits.
