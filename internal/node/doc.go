@@ -133,6 +133,8 @@
 //   - spares/. Holds: The columns of seats that did not sign for theirs, for this round and the last, under a cap.
 //     If it is lost: Those seats need another acknowledger, or 22 holders.
 //
+//   - kept/. Holds: Dropped volumes that absent nodes will need, under a cap. If it is lost: They need an archive.
+//
 //   - secrets-7, and key.secrets-7.copy beside the key. Holds: Epoch 7's signing, delivery and storage keys, and
 //     the vault share. If it is lost: Mended from the other, or from memory. If both are lost, the next handover
 //     makes new keys.

@@ -49,6 +49,7 @@ type rig struct {
 	alsoLost   sync.Map                 // more such batches
 	absent     atomic.Bool              // some node is
 	searches   atomic.Int64             // for blocks and columns
+	inVain     atomic.Int64             // those for a batch that is withheld
 	searchTime atomic.Int64             // that each takes
 }
 
@@ -220,6 +221,7 @@ func (m *member) FetchColumns(_ context.Context, id batch.ID, _ *batch.Manifest)
 		return nil, err
 	}
 	if m.rig.withholds(id) {
+		m.rig.inVain.Add(1)
 		return nil, GoneError{}
 	}
 	return []batch.Column{m.rig.Column(id, m.seat)}, nil

@@ -30,9 +30,9 @@ func TestAWriteOffOfWhatIsStuckMakesANodeWholeAndCostsNoOtherTrade(t *testing.T)
 		if want := (ledger.Spans{{First: 1, Last: 2}, {First: 6, Last: 6}}); named.String() != want.String() || m.Whole() == nil {
 			t.Fatalf("positions %v are stuck, want %v; whole: %v", named, want, m.Whole())
 		}
-		before := r.searches.Load()
-		if time.Sleep(10 * DefaultWait); r.searches.Load()-before > 2*10 {
-			t.Errorf("%d searches in ten waits, where each needs one bundle and one batch", r.searches.Load()-before)
+		before := r.inVain.Load()
+		if time.Sleep(10 * DefaultWait); r.inVain.Load()-before > 10 {
+			t.Errorf("%d searches for lost batches in ten waits", r.inVain.Load()-before)
 		}
 
 		m.stop()
