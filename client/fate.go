@@ -24,7 +24,8 @@ const (
 	Saved
 )
 
-// Fate returns what the outbox knows of a reference, and the ID of its trade if that is known. It needs no network.
+// Fate returns what the outbox knows of a reference, and the ID of its trade if that is known. It needs no network,
+// so it takes a restored disk image at its word. Ask LearnFate before you give a trade up.
 func (o *Outbox) Fate(reference string) (Fate, ID) {
 	// The stamp comes first, since a search that ends meanwhile writes its slips before its stamp.
 	complete := o.seemsComplete()
@@ -55,32 +56,38 @@ func (o *Outbox) Recovered(reference string) bool {
 	return err == nil
 }
 
-// LearnFate is Fate, but an outbox that may lack the reference first looks for it on the ledger, as Submit would.
-func (o *Outbox) LearnFate(ctx context.Context, reference string) (Fate, error) {
-	if fate, id := o.Fate(reference); id != (ID{}) {
+// LearnFate is Fate, but for a reference that the folder lacks it asks the ledger, since the folder may have been rolled back.
+func (o *Outbox) LearnFate(ctx context.Context, given Order) (Fate, error) {
+	ord := o.byName(ctx, given)
+	o.respell(ord)
+	if fate, id := o.Fate(ord.Reference); id != (ID{}) {
 		return fate, nil
 	}
 	err := o.catchUp(ctx)
+	if err == nil {
+		_, err = o.seek(ctx, ord, o.member.allKeys())
+	}
 	if err == nil {
 		err = o.readUnread(ctx)
 	}
 	if err != nil {
 		return InDoubt, undecided(err)
 	}
-	fate, _ := o.Fate(reference)
+	o.respell(ord)
+	fate, _ := o.Fate(ord.Reference)
 	return fate, nil
 }
 
 // Expire is LearnFate, but a reference that is Unsent stays so until it is forgotten. Every call
 // under it then fails with the code expired_offer, also one that another process has begun.
-func (o *Outbox) Expire(ctx context.Context, reference string) (Fate, error) {
-	if fate, err := o.LearnFate(ctx, reference); fate != Unsent {
+func (o *Outbox) Expire(ctx context.Context, ord Order) (Fate, error) {
+	if fate, err := o.LearnFate(ctx, ord); fate != Unsent {
 		return fate, err
 	}
-	if err := plain.Create(o.path(reference), wire.Marshal(new(slip))); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := plain.Create(o.path(ord.Reference), wire.Marshal(new(slip))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return InDoubt, fmt.Errorf("writing to the outbox: %w", err)
 	}
-	fate, _ := o.Fate(reference)
+	fate, _ := o.Fate(ord.Reference)
 	return fate, nil
 }
 

@@ -152,12 +152,12 @@ func TestOfCallsThatOverlapOneIsTheFirst(t *testing.T) {
 	profile := g.install(1)
 	g.leavePending(profile, false)
 	_, o := g.start(profile)
-	_, repeated, err := o.SubmitOrRepeat(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) {
-		if _, repeated, err := o.SubmitOrRepeat(ctx, "order", "bob", always(body)); repeated || err != nil {
+	_, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: func(_, _ client.Address) ([]byte, error) {
+		if _, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: always(body)}); repeated || err != nil {
 			t.Errorf("the call that ends first is taken for a repeat, or fails: %v", err)
 		}
 		return body, nil
-	})
+	}})
 	if !repeated || err != nil {
 		t.Errorf("the call that it overtook is taken for the first, or fails: %v", err)
 	}

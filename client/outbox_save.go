@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/sale"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// errPassedOn says that a trade binds nobody, and that its reference has another draft by now.
+// errPassedOn says that a draft will bind nobody, and that its reference has another slip by now.
 var errPassedOn = errors.New("the reference has passed to another draft")
 
 // dropWait is the longest that the receipt of a trade that binds waits for its slip's lock.
@@ -25,6 +24,9 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	receipt, err := o.receipt(ctx, path, s, from, to)
 	if err != nil {
 		return nil, err
+	}
+	if s.Draft != nil && receipt.verified.Commitment.Readers != s.Draft.Readers {
+		return nil, o.yieldToSaved(ctx, path, s, receipt)
 	}
 	o.advanceStamp(receipt.Position)
 	err = o.member.binds(ctx, receipt, from, to)
@@ -100,7 +102,17 @@ func (o *Outbox) yieldToRecovered(ctx context.Context, path string, s *slip) err
 	case saved.ID == s.ID || !s.fresh && saved.Trade != o.summary(o.authorOf(s), saved.ID, s.Draft.To, s.Draft.Body):
 		return nil
 	}
-	_, err = o.replace(ctx, path, s.ID, wire.Marshal(saved))
+	_, err = o.replace(ctx, path, s, saved)
+	return cmp.Or(err, errPassedOn)
+}
+
+// yieldToSaved returns errPassedOn once a slip says which of the counterparty's keys its order was saved for.
+func (o *Outbox) yieldToSaved(ctx context.Context, path string, s *slip, receipt *Receipt) error {
+	t, err := o.member.ReadReceipt(ctx, receipt)
+	if err != nil {
+		return s.pending(err)
+	}
+	_, err = o.replace(ctx, path, s, &slip{ID: s.ID, Trade: o.summary(o.authorOf(s), s.ID, t.To, t.Body)})
 	return cmp.Or(err, errPassedOn)
 }
 
@@ -122,5 +134,5 @@ func (o *Outbox) receiptOfRetired(ctx context.Context, s *slip, retired error) (
 // dropDraft removes a saved trade's draft from its slip. While the trade was being
 // saved, its reference may have been forgotten and given to another, whose slip must stay.
 func (o *Outbox) dropDraft(ctx context.Context, path string, s *slip) (already bool, _ error) {
-	return o.replace(ctx, path, s.ID, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
+	return o.replace(ctx, path, s, &slip{ID: s.ID, Trade: s.Trade})
 }

@@ -127,7 +127,7 @@ func (o *Outbox) marked(reference string) (*slip, string, error) {
 }
 
 // recovered returns the slip that the ledger has given for a reference, or nil. It is never the void one, if that is given.
-func (o *Outbox) recovered(ctx context.Context, reference string, ord *order, void *slip) (*slip, error) {
+func (o *Outbox) recovered(ctx context.Context, ord *order, void *slip) (*slip, error) {
 	if !ord.offline || !o.seemsComplete() {
 		if err := o.catchUp(ctx); err != nil {
 			return nil, undecided(err)
@@ -136,16 +136,18 @@ func (o *Outbox) recovered(ctx context.Context, reference string, ord *order, vo
 	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	s, _, err := o.marked(reference)
+	o.respell(ord)
+	s, _, err := o.marked(ord.Reference)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := o.readUnread(ctx); err != nil {
 			return nil, undecided(err)
 		}
-		s, _, err = o.marked(reference)
+		o.respell(ord)
+		s, _, err = o.marked(ord.Reference)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, o.checkNoTwin(ctx, reference, ord)
+		return nil, o.checkNoTwin(ctx, ord)
 	case err != nil || void != nil && s.ID == void.ID:
 		return nil, err
 	}
@@ -153,7 +155,7 @@ func (o *Outbox) recovered(ctx context.Context, reference string, ord *order, vo
 }
 
 // checkNoTwin refuses an order that equals a recovered trade with no mark.
-func (o *Outbox) checkNoTwin(ctx context.Context, reference string, ord *order) (err error) {
+func (o *Outbox) checkNoTwin(ctx context.Context, ord *order) (err error) {
 	if o.member.ledger.followsRoster() { // the roster at hand may lack the keys that such a trade names
 		if _, _, err := o.member.RosterInForce(ctx); err != nil {
 			return undecided(err)
@@ -172,7 +174,7 @@ func (o *Outbox) checkNoTwin(ctx context.Context, reference string, ord *order) 
 		return err
 	}
 	return code.Replayed.Errorf("trade %v has the same counterparty and body, and the outbox cannot tell whether its reference was %q. "+
-		"If this is a retry, that trade stands. If it is a second trade, remove %s and submit it again", s.ID, reference, twin)
+		"If this is a retry, that trade stands. If it is a second trade, remove %s and submit it again", s.ID, ord.Reference, twin)
 }
 
 // known returns the IDs of the trades that the outbox has made and still has, or has forgotten. What it cannot read is searched for again.
@@ -198,12 +200,7 @@ func (o *Outbox) known() map[ID]bool {
 
 // noteForgotten must come before a trade's slip is removed or replaced.
 func (o *Outbox) noteForgotten(id ID) error {
-	f, err := os.OpenFile(filepath.Join(o.dir, forgottenFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprint(f, "\n", id) // the line before may be torn
-	return errors.Join(err, f.Sync(), f.Close(), plain.SyncDir(o.dir))
+	return appendDurably(filepath.Join(o.dir, forgottenFile), fmt.Append(nil, "\n", id)) // the line before may be torn
 }
 
 func markOf(reference string) share.Mark {

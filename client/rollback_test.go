@@ -151,7 +151,7 @@ func TestAnUnaskedRecoveryKeepsATradeWithNoMarkAndNewerKeys(t *testing.T) {
 	_, err := m.Submit(ctx, addressOf(newBob), body)
 	g.must(err)
 	_, o := g.start(restored)
-	_, err = o.LearnFate(ctx, "another")
+	_, err = o.LearnFate(ctx, client.Order{Reference: "another", To: "bob", Body: always(body)})
 	g.must(err, os.RemoveAll(filepath.Join(restored, "fetched-roster.json")))
 	_, o = g.start(restored)
 	if _, err := o.SubmitTo(ctx, "order", "bob", always(body)); !errors.Is(err, client.ErrReplayed) {

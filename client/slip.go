@@ -54,13 +54,12 @@ type slip struct {
 	Trade digest.Hash
 	Draft *share.Draft // nil once saved
 
-	earliest uint64 // as in a client's Draft; it is not written to the file
-	fresh    bool   // this call made the draft; likewise
+	fresh    bool   // this call made the draft; it is not written to the file
 	repeated bool   // another call had the receipt first; likewise
 	body     []byte // of a trade that an earlier call drafted, once it is known; likewise
 }
 
-func (s *slip) draft() *Draft { return &Draft{trade: s.Draft, earliest: s.earliest} }
+func (s *slip) draft() *Draft { return &Draft{trade: s.Draft} }
 
 func (s *slip) pending(err error) error { return &PendingError{ID: s.ID, Draft: s.draft(), Err: err} }
 

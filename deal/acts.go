@@ -72,10 +72,26 @@ func (o *Offer) Reference() string {
 	return fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
 }
 
+// Order returns what AcceptAs gives an outbox.
+func (o *Offer) Order(caller string) client.Order {
+	body, err := o.Body()
+	return client.Order{Reference: o.Reference(), To: o.Maker, Caller: caller, Body: func(_, to client.Address) ([]byte, error) {
+		if to.Sign != o.Key {
+			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
+		}
+		return body, err
+	}}
+}
+
 // CheckAcceptable refuses, as Accept does, an offer that has expired or is not meant for the member
 // whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member,
 // or the outbox must look for an earlier acceptance.
 func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error {
+	return CheckAcceptableAs(ctx, outbox, o, "")
+}
+
+// CheckAcceptableAs is CheckAcceptable for a caller of AcceptAs.
+func CheckAcceptableAs(ctx context.Context, outbox *client.Outbox, o *Offer, caller string) error {
 	m := outbox.Member()
 	if o.Ledger != m.Ledger().ID() {
 		return ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
@@ -94,7 +110,7 @@ func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error
 	if errors.Is(refusal, ErrExpiredOffer) {
 		judge = outbox.Expire // this clock may be fast, and then a call that is under way could still save the offer in time
 	}
-	if fate, err := judge(ctx, o.Reference()); fate != client.Unsent {
+	if fate, err := judge(ctx, o.Order(caller)); fate != client.Unsent {
 		return err
 	}
 	return refusal
@@ -106,19 +122,19 @@ func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error
 // An error that comes with a receipt says that the trade is saved but adds nothing. That is
 // client.ErrReplayed if an earlier call had the receipt already, and ErrExpiredOffer if its block came too late.
 func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Receipt, error) {
-	body, err := o.Body()
-	if err != nil {
+	return AcceptAs(ctx, outbox, o, "")
+}
+
+// AcceptAs is Accept for a caller that has a name for its request. If the offer was accepted under that
+// name, every repeat gets the receipt with no error, and under any other it gets client.ErrReplayed.
+func AcceptAs(ctx context.Context, outbox *client.Outbox, o *Offer, caller string) (*client.Receipt, error) {
+	if _, err := o.Body(); err != nil {
 		return nil, err
 	}
-	if err := CheckAcceptable(ctx, outbox, o); err != nil {
+	if err := CheckAcceptableAs(ctx, outbox, o, caller); err != nil {
 		return nil, err
 	}
-	receipt, repeated, err := outbox.SubmitOrRepeat(ctx, o.Reference(), o.Maker, func(_, to client.Address) ([]byte, error) {
-		if to.Sign != o.Key {
-			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
-		}
-		return body, nil
-	})
+	receipt, repeated, err := outbox.SubmitOrRepeat(ctx, o.Order(caller))
 	switch {
 	case err != nil:
 	case !receipt.Time.Before(o.Deadline()):

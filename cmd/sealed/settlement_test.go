@@ -101,7 +101,7 @@ func submitByAddress() {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 	// A process sends nothing before a quorum has shown that its outbox was not rolled back.
-	_, err = outbox.LearnFate(ctx, reference)
+	_, err = outbox.LearnFate(ctx, client.Order{Reference: reference, To: name, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
 	must(err)
 	must(os.WriteFile("checked", nil, 0o600))
 	for _, err = os.Stat("checked"); err == nil && ctx.Err() == nil; _, err = os.Stat("checked") { // until the script removes it

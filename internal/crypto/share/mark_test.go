@@ -1,7 +1,6 @@
 package share_test
 
 import (
-	"bytes"
 	"crypto/rand"
 	"testing"
 	"time"
@@ -10,13 +9,13 @@ import (
 	"tidewater.example/sealed/internal/crypto/share"
 )
 
-// The machine's randomness and clock stand still, and every trade has the same mark.
+// The orders differ in one byte, and every trade has the same mark.
 func TestAMarkLinksNoTradesAndRepeatsNoSecret(t *testing.T) {
 	ann, bob, mark := share.NewKeys([32]byte{1}), share.NewKeys([32]byte{2}), share.Mark{1, 2, 3}
 	const trades = 256
 	var ones [252]int
 	for i := range trades {
-		d, err := share.NewMarkedDraft(ann, digest.Hash{}, bob.Address(), []byte{byte(i)}, &mark, time.Unix(0, 0), bytes.NewReader(make([]byte, 32)))
+		d, err := share.NewMarkedDraft(ann, digest.Hash{}, bob.Address(), []byte{byte(i)}, share.Origin{Mark: mark, Order: digest.Hash{byte(i)}})
 		if err != nil || !d.Sound(digest.Hash{}) {
 			t.Fatal("the draft is not sound:", err)
 		}

@@ -7,9 +7,11 @@ import (
 	"tidewater.example/sealed/client"
 )
 
-// An acceptor is the record of which request accepted an offer. Only that one is ever answered with 200.
+// An acceptor is the record of which request is accepting an offer. Once the trade is saved, its ID says whose it is.
 type acceptor struct {
 	Key string `json:"key"` // empty if the request had none, and then no repeat is known for one
+
+	InID bool `json:"in_id,omitempty"` // false if an earlier build took the request
 }
 
 // errAcceptedBefore refuses a second acceptance.
@@ -22,14 +24,17 @@ func (a *Agent) claim(reference, key string) error {
 	var first acceptor
 	err := a.answers.read(name, &first)
 	queued, unclaimed := a.queue.waits(reference), errors.Is(err, fs.ErrNotExist)
-	fate, _ := a.outbox.Fate(reference) // after the queue, which an entry leaves once it is saved
+	fate, id := a.outbox.Fate(reference) // after the queue, which an entry leaves once it is saved
 	switch {
-	case err == nil && key != "" && first.Key == key:
+	case err == nil && key != "" && client.Spellings(first.Key)[0] == client.Spellings(key)[0]:
 		return a.bindKey(key, reference)
+	case (unclaimed || errors.Is(err, errDamaged)) && a.answers.has("accept", key, reference) && (queued || fate != client.Unsent):
+		return nil
+	case fate == client.Saved && id.Undated():
+		return errAcceptedBefore
 	case fate == client.Unsent && !queued:
 	case unclaimed && fate == client.InDoubt && !queued: // another program began it
 	case unclaimed && key != "" && a.outbox.Recovered(reference): // the claim was lost with the slip
-	case (unclaimed || errors.Is(err, errDamaged)) && a.answers.has("accept", key, reference):
 	case err == nil || unclaimed || errors.Is(err, errDamaged):
 		return errAcceptedBefore
 	default:
@@ -38,7 +43,15 @@ func (a *Agent) claim(reference, key string) error {
 	if err := a.bindKey(key, reference); err != nil {
 		return err
 	}
-	return a.answers.replace(name, acceptor{key})
+	return a.answers.replace(name, acceptor{Key: key, InID: true})
+}
+
+// claimDecides reports whether the request that has claimed an offer is the first, whatever the trade's ID says.
+// That is so if an earlier build took the request or made the trade, since those put no key into the ID.
+func (a *Agent) claimDecides(reference string, id client.ID) bool {
+	var first acceptor
+	_ = a.answers.read(answerName("acceptor", reference), &first) // e4252846 wrote none
+	return !first.InID || !id.Undated()
 }
 
 func (a *Agent) acceptedWithNoKey(reference string) bool {

@@ -48,7 +48,9 @@ type Agent struct {
 	answers answers
 	unlock  func()
 
-	accepting namedLocks // by an offer's reference
+	keyless keyless
+
+	accepting namedLocks // by an offer's reference, or a trade's bare one
 	binding   namedLocks // by an acceptance's key; taken second
 }
 
@@ -85,7 +87,15 @@ func (a *Agent) openFiles(dir string) error {
 		return err
 	}
 	a.queue, err = openQueue(filepath.Join(dir, "queue"), a, a.options.Log)
-	return err
+	if err != nil {
+		return err
+	}
+	for _, e := range a.queue.backlog {
+		if e.keyless { // a crash may have cut its caller off
+			a.noteUnanswered(e.content, e.Key)
+		}
+	}
+	return nil
 }
 
 // lockFolder keeps a second agent out, which would send what the first had withdrawn.

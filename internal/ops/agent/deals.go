@@ -97,25 +97,28 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	until := in.until()
 	checking, cancel := context.WithTimeout(ctx, leastLookup)
 	defer cancel()
-	r := &request{OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker}, mustMarshal(offer)}
+	r := &request{
+		OutboxEntry: OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker},
+		Body:        mustMarshal(offer), Caller: client.Spellings(in.Key)[0],
+	}
 	if !a.queue.waits(r.Key) { // or else that entry's outcome is the answer
-		if err := a.unlessAwaitingDecree(deal.CheckAcceptable(checking, a.outbox, offer)); client.IsFinal(err) {
+		if err := a.unlessAwaitingDecree(deal.CheckAcceptableAs(checking, a.outbox, offer, r.Caller)); client.IsFinal(err) {
 			return nil, err
 		}
 		if a.mayBeSaved(r.Key) {
-			_, _ = a.outbox.LearnFate(checking, r.Key) // out of the ledger's reach, the request is queued all the same
+			_, _ = a.provenUnsent(checking, r) // out of the ledger's reach, the request is queued all the same
 		}
 	}
 	e, err := a.enqueueAcceptance(r, in.Key)
 	if fate, _ := a.outbox.Fate(r.Key); err == errAcceptedBefore && fate == client.Saved {
-		return outcomeOf(a.await(ctx, r, nil, until)) // deal.Accept says why this one adds nothing
+		return outcomeOf(a.await(ctx, r, nil, until)) // the trade's ID says whose it is
 	} else if queued := a.queue.queuedAs(r.Key); err == errAcceptedBefore && in.Key == "" && queued != nil && a.acceptedWithNoKey(r.Key) {
 		return outcomeOf(nil, queued, nil) // it may be the same caller
 	} else if err != nil {
 		return nil, err
 	}
 	receipt, queued, err := a.await(ctx, r, e, until)
-	if receipt != nil && errors.Is(err, client.ErrReplayed) {
+	if receipt != nil && errors.Is(err, client.ErrReplayed) && a.claimDecides(r.Key, receipt.ID) {
 		err = nil
 	}
 	return outcomeOf(receipt, queued, err)

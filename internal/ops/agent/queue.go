@@ -38,6 +38,9 @@ type OutboxEntry struct {
 type request struct {
 	OutboxEntry
 	Body []byte `json:"body"` // the trade, or the offer's JSON
+
+	Keyless bool   `json:"keyless,omitempty"` // the agent chose the trade's key
+	Caller  string `json:"caller,omitempty"`  // the bare Idempotency-Key of an acceptance
 }
 
 func (r *request) content() string { return fingerprint([]any{r.Kind, r.To, r.Body}) }
@@ -48,13 +51,17 @@ type sender interface {
 	send(context.Context, *request) (*client.Receipt, error)
 	// mayBeSaved reports whether anything under a key may ever have left the machine.
 	mayBeSaved(key string) bool
+	// provenUnsent reports whether the ledger, too, knows nothing of a request. A restored disk image does not mislead it.
+	provenUnsent(context.Context, *request) (bool, error)
 	drainGap() time.Duration
 }
 
 // An entry is a request in memory. The queue's mutex guards it.
 type entry struct {
 	OutboxEntry
-	content string
+	content   string
+	keyless   bool
+	inherited bool // an earlier run queued it
 
 	interrupt   func()    // ends the running attempt and waits for it; nil if none runs
 	withdrawals int       // under way; no attempt starts meanwhile
@@ -97,6 +104,7 @@ func openQueue(dir string, s sender, log *slog.Logger) (*queue, error) {
 			return nil, err
 		}
 		if e := q.insert(&r); e.State == stateQueued {
+			e.inherited = true
 			q.backlog = append(q.backlog, e)
 		}
 	}
@@ -116,7 +124,7 @@ func (q *queue) load(ticket string, r *request) error {
 }
 
 func (q *queue) insert(r *request) *entry {
-	e := &entry{OutboxEntry: r.OutboxEntry, content: r.content(), done: make(chan struct{})}
+	e := &entry{OutboxEntry: r.OutboxEntry, content: r.content(), keyless: r.Keyless, done: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.entries[e.Ticket] = e
@@ -207,7 +215,7 @@ func (q *queue) list() []OutboxEntry {
 }
 
 // withdraw removes an entry that has failed, or of which nothing has been sent.
-func (q *queue) withdraw(ticket string) error {
+func (q *queue) withdraw(ctx context.Context, ticket string) error {
 	q.mu.Lock()
 	e := q.entries[ticket]
 	q.mu.Unlock()
@@ -216,8 +224,46 @@ func (q *queue) withdraw(ticket string) error {
 	}
 	resume := q.suspend(e)
 	defer resume()
+	if err := q.askLedger(ctx, e); err != nil {
+		return err
+	}
 	return q.discard(e)
 }
+
+// askLedger has the sender learn whether a queued entry was saved by a run that a disk image has undone.
+// In an outage it fails only for an entry of an earlier run: this one knows what it has sent of its own.
+func (q *queue) askLedger(ctx context.Context, e *entry) error {
+	if !q.waits(e.Key) || q.sender.mayBeSaved(e.Key) || !e.inherited && q.stalled() {
+		return nil
+	}
+	var r request
+	err := q.load(e.Ticket, &r)
+	if err == nil {
+		_, err = q.sender.provenUnsent(ctx, &r)
+	}
+	if err != nil && e.inherited {
+		return errInDoubt.Errorf("an earlier run queued this trade, and only the ledger can say whether it was saved since, so it stays queued (%v)", err)
+	}
+	return nil
+}
+
+// dropDamaged removes the entry that damage has left in doubt under a key, now that its trade has a receipt.
+func (q *queue) dropDamaged(key string) {
+	ticket := fingerprint(key)
+	defer q.lockFile(ticket)()
+	q.mu.Lock()
+	e := q.entries[ticket]
+	damaged := e != nil && e.State == stateFailed && e.damaged()
+	if damaged {
+		delete(q.entries, ticket)
+	}
+	q.mu.Unlock()
+	if damaged {
+		_ = q.files.remove(ticket) // or else the next run lists it again
+	}
+}
+
+func (e *entry) damaged() bool { return e.Error != nil && e.Error.Code == errDamaged }
 
 var errNoEntry = errNotFound.Errorf("the outbox has no entry with this ticket; it may have been saved")
 
@@ -226,7 +272,7 @@ func (q *queue) discard(e *entry) error {
 	defer q.lockFile(e.Ticket)()
 	q.mu.Lock()
 	current, queued := q.entries[e.Ticket] == e, e.State == stateQueued
-	damaged := e.Error != nil && e.Error.Code == errDamaged
+	damaged := e.damaged()
 	q.mu.Unlock()
 	switch {
 	case !current:

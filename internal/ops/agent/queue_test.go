@@ -35,6 +35,8 @@ type fakeLedger struct {
 
 func newFakeLedger() *fakeLedger { return &fakeLedger{up: make(chan struct{})} }
 
+func (l *fakeLedger) provenUnsent(context.Context, *request) (bool, error) { return !l.drafted, nil }
+
 func (l *fakeLedger) mayBeSaved(string) bool  { return l.drafted }
 func (l *fakeLedger) drainGap() time.Duration { return gridGap }
 
@@ -75,7 +77,7 @@ func startQueue(t *testing.T, dir string, l *fakeLedger) (_ *queue, stop func())
 }
 
 func newRequest(key string) *request {
-	return &request{OutboxEntry{Key: key, Kind: kindTrade, To: "bakery"}, []byte(key)}
+	return &request{OutboxEntry: OutboxEntry{Key: key, Kind: kindTrade, To: "bakery"}, Body: []byte(key)}
 }
 
 func add(t *testing.T, q *queue, key string) *entry {
@@ -204,7 +206,7 @@ func TestOnlyWhatWasNeverSentCanBeWithdrawn(t *testing.T) {
 			q, stop := startQueue(t, dir, l)
 			e := add(t, q, "a")
 			time.Sleep(time.Second)
-			if err := q.withdraw(fingerprint("a")); client.CodeOf(err) != want {
+			if err := q.withdraw(t.Context(), fingerprint("a")); client.CodeOf(err) != want {
 				t.Errorf("withdrawing gave %v, not %q", err, want)
 			}
 			close(l.up)
@@ -263,7 +265,7 @@ func TestADamagedEntryIsListedAndNeverSent(t *testing.T) {
 		if list := q.list(); len(list) != 2 || list[0].Error.Code != errDamaged || list[1].Error.Code != errDamaged {
 			t.Errorf("the outbox lists %+v", list)
 		}
-		if err := q.withdraw(fingerprint("while stopped")); !errors.Is(err, errInDoubt) {
+		if err := q.withdraw(t.Context(), fingerprint("while stopped")); !errors.Is(err, errInDoubt) {
 			t.Errorf("withdrawing an entry of unknown fate gives %v", err)
 		}
 		_, _, err := q.await(t.Context(), add(t, q, "while stopped"))

@@ -228,7 +228,7 @@ func (q *queue) finish(e *entry, receipt *client.Receipt, err error) {
 func (q *queue) fail(e *entry, body []byte, receipt *client.Receipt, refusal error) (setback error) {
 	defer q.lockFile(e.Ticket)()
 	q.mu.Lock()
-	r := request{e.OutboxEntry, body}
+	r := request{OutboxEntry: e.OutboxEntry, Body: body}
 	q.mu.Unlock()
 	r.State, r.Error = stateFailed, problemWith(receipt, refusal)
 	if err := q.files.replace(e.Ticket, r); err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -69,23 +71,52 @@ func (a *Agent) routeTrades(api huma.API) {
 
 type saveInput struct {
 	Saving
-	To      string `query:"to" required:"true" maxLength:"255" doc:"The counterparty's name on the roster."`
-	RawBody []byte
+	To       string `query:"to" required:"true" maxLength:"255" doc:"The counterparty's name on the roster."`
+	Encoding string `header:"Content-Encoding" doc:"The body is saved as it comes, so a compressed one is refused."`
+	RawBody  []byte
 }
 
-func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
-	r := &request{OutboxEntry{Kind: kindTrade, To: in.To}, in.RawBody}
-	var err error
-	if r.Key, err = a.referenceOf(ctx, r, in.Key); err != nil {
+func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error) {
+	r := &request{OutboxEntry: OutboxEntry{Key: in.Key, Kind: kindTrade, To: in.To}, Body: in.RawBody, Keyless: in.Key == ""}
+	if r.Keyless {
+		r.Key, err = a.chooseKey(r)
+	}
+	if err == nil {
+		err = a.checkEncoding(ctx, r, in.Encoding)
+	}
+	if err != nil {
 		return nil, err
 	}
-	e, err := a.enqueue(r)
+	e, err := a.enqueueTrade(r)
 	if err != nil {
 		return nil, err
 	}
 	receipt, queued, err := a.await(ctx, r, e, in.until())
-	a.noteAnswer(r, in.Key, queued != nil, receipt != nil || client.IsFinal(err))
+	if r.Keyless && queued != nil {
+		a.noteUnanswered(r.content(), r.Key)
+	} else if !r.Keyless && (receipt != nil || client.IsFinal(err)) {
+		a.noteAnswered(r)
+	}
 	return outcomeOf(receipt, queued, err)
+}
+
+// checkEncoding refuses a compressed body, unless its key has a trade already. Some libraries name their charset in that header.
+func (a *Agent) checkEncoding(ctx context.Context, r *request, encoding string) error {
+	if slices.Contains([]string{"", "identity", "utf-8", "utf8"}, strings.ToLower(encoding)) || a.queue.waits(a.referenceOf(r.Key)) {
+		return nil
+	}
+	if !r.Keyless {
+		if unsent, err := a.provenUnsent(ctx, r); !unsent {
+			return err
+		}
+	}
+	return client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", encoding)
+}
+
+func (a *Agent) enqueueTrade(r *request) (*entry, error) {
+	defer a.accepting.lock(client.Spellings(r.Key)[0])()
+	r.Key = a.referenceOf(r.Key)
+	return a.enqueue(r)
 }
 
 // enqueue returns a request's entry, or nil if its key's trade is to be answered for without one.
@@ -120,6 +151,9 @@ func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	receipt, err := a.send(ctx, r)
+	if receipt != nil {
+		a.queue.dropDamaged(r.Key)
+	}
 	if fate, id := a.outbox.Fate(r.Key); receipt == nil && fate == client.Saved && !client.IsFinal(err) {
 		p := *problemOf(err)
 		p.SavedAs = &id
@@ -160,19 +194,42 @@ func (a *Agent) unlessAwaitingDecree(err error) error {
 }
 
 func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, error) {
+	order, offer, err := r.order()
+	if err != nil {
+		return nil, err
+	} else if offer != nil {
+		return deal.AcceptAs(ctx, a.outbox, offer, r.Caller)
+	}
+	receipt, _, err := a.outbox.SubmitOrRepeat(ctx, order)
+	return receipt, err
+}
+
+// order returns what a request asks of the outbox, and the offer that it accepts, if any.
+func (r *request) order() (client.Order, *deal.Offer, error) {
 	if r.Kind == kindTrade {
-		return a.outbox.SubmitTo(ctx, r.Key, r.To, func(_, _ client.Address) ([]byte, error) { return r.Body, nil })
+		return client.Order{Reference: r.Key, Typed: true, To: r.To, Body: func(_, _ client.Address) ([]byte, error) { return r.Body, nil }}, nil, nil
 	}
 	offer, err := deal.ParseOffer(r.Body)
 	if err != nil {
-		return nil, err
+		return client.Order{}, nil, err
 	}
-	return deal.Accept(ctx, a.outbox, offer)
+	return offer.Order(r.Caller), offer, nil
 }
 
 func (a *Agent) mayBeSaved(key string) bool {
-	mayBe, _ := a.outbox.Has(key)
+	mayBe, _ := a.outbox.Has(a.outbox.Spelling(key))
 	return mayBe
+}
+
+func (a *Agent) provenUnsent(ctx context.Context, r *request) (bool, error) {
+	order, _, err := r.order()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
+	fate, err := a.outbox.LearnFate(ctx, order)
+	return fate == client.Unsent, err
 }
 
 // An Outbox lists entries, the oldest first.
@@ -181,6 +238,7 @@ type Outbox struct {
 }
 
 func (a *Agent) listOutbox(context.Context, *struct{}) (*reply[Outbox], error) {
+	a.noteListed()
 	return &reply[Outbox]{Outbox{a.queue.list()}}, nil
 }
 
@@ -188,6 +246,6 @@ type ticketInput struct {
 	Ticket string `path:"ticket"`
 }
 
-func (a *Agent) withdraw(_ context.Context, in *ticketInput) (*struct{}, error) {
-	return nil, a.queue.withdraw(in.Ticket)
+func (a *Agent) withdraw(ctx context.Context, in *ticketInput) (*struct{}, error) {
+	return nil, a.queue.withdraw(ctx, in.Ticket)
 }

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+// An Order is a trade as its caller means it, whichever keys the two parties have.
+//
+// The trade's ID follows from the order and the member's key. So the ledger gives an order one position, though
+// it comes again from a restored disk image, or from two copies of an outbox at once. See journal/derived-ids.md.
+type Order struct {
+	Reference string
+	To        string                                 // the counterparty's name on the roster
+	Body      func(from, to Address) ([]byte, error) // as for SubmitTo
+
+	// Typed says that the reference is text from a person, a file or a header, so that all its Spellings are one reference.
+	Typed bool
+	// Caller tells apart those who may each bring this order. The trade's ID records whose it was.
+	Caller string
+}
+
+// An order is an Order, or a trade by address, during one call.
+type order struct {
+	Order
+	to        func() (Address, error) // for a new draft
+	addresses func(*Roster) []Address // all that the counterparty has had, the oldest first
+
+	offline bool   // it can be drafted with no network, so the outbox is checked only before the draft is sent
+	end     uint64 // of the ledger when to was called, or zero
+}
+
+func (o *Outbox) byName(ctx context.Context, given Order) *order {
+	ord := &order{Order: given, addresses: func(r *Roster) []Address { return r.AddressesOf(given.To) }}
+	ord.to = func() (to Address, err error) {
+		to, ord.end, err = o.member.resolve(ctx, given.To)
+		return to, err
+	}
+	return ord
+}
+
+// origin returns what the secret of an order's trade is derived from, or false if these keys can have made no such trade.
+// It takes the oldest address that the body is given for, so that the counterparty's later keys change nothing.
+func (o *Outbox) origin(ord *order, keys *Keys, latest ...Address) (_ share.Origin, ok bool, _ error) {
+	for _, to := range append(ord.addresses(o.member.ledger.Roster()), latest...) {
+		if body, err := ord.Body(keys.Address(), to); err == nil {
+			mark, trade := markOf(ord.Reference), o.summary(keys, ID{}, to, body)
+			salt, err := o.saltOf(mark)
+			return share.Origin{Mark: mark, Order: digest.Sum(digest.OutboxOrder, salt[:], trade[:], []byte(ord.Caller))}, err == nil, err
+		}
+	}
+	return share.Origin{}, false, nil
+}
+
+// idsOf returns the IDs that an order's trade has under some of the member's keys.
+func (o *Outbox) idsOf(ord *order, under []*Keys) (ids []ID, _ error) {
+	for _, keys := range under {
+		origin, ok, err := o.origin(ord, keys)
+		if err != nil {
+			return nil, err
+		} else if ok {
+			ids = append(ids, keys.IDOf(o.member.ledger.verifier.Ledger(), origin))
+		}
+	}
+	return ids, nil
+}
+
+// seek asks the ledger for an order's trade under some of the member's keys, and keeps it as a search would.
+func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found bool, _ error) {
+	m := o.member
+	if len(under) > 0 && m.ledger.followsRoster() { // the roster at hand may lack the counterparty
+		if _, _, err := m.RosterInForce(ctx); err != nil {
+			return false, undecided(err)
+		}
+	}
+	ids, err := o.idsOf(ord, under)
+	for _, id := range ids {
+		t, err := m.readOwn(ctx, id)
+		if t != nil {
+			found, err = true, o.keep(ctx, t)
+		}
+		if err != nil && code.Of(err) != code.UnknownID {
+			return false, undecided(err)
+		}
+	}
+	return found, err
+}
+
+// isRepeat reports whether an order's receipt was another's first.
+func (o *Outbox) isRepeat(ord *order, s *slip, receipt *Receipt) (bool, error) {
+	hadBefore := s.Draft == nil || s.repeated || s.fresh && receipt.Position < ord.end
+	if !s.ID.Undated() { // an earlier build made it
+		return hadBefore, nil
+	}
+	ids, err := o.idsOf(ord, o.member.allKeys())
+	return !slices.Contains(ids, s.ID) || hadBefore && ord.Caller == "", err
+}
+
+// saltsFolder has a random salt for each reference that was forgotten, which gives an equal order under it another ID.
+// A file there lists marks of one first byte, each followed by a salt. The last counts.
+const saltsFolder = "salts"
+
+type salt [16]byte
+
+func (o *Outbox) saltsPath(mark share.Mark) string {
+	return filepath.Join(o.dir, saltsFolder, hex.EncodeToString(mark[:1]))
+}
+
+func (o *Outbox) saltOf(mark share.Mark) (s salt, _ error) {
+	data, err := os.ReadFile(o.saltsPath(mark))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return s, fmt.Errorf("reading the outbox: %w", err)
+	}
+	if i := bytes.LastIndex(data, mark[:]); i >= 0 {
+		copy(s[:], data[i+len(mark):])
+	}
+	return s, nil
+}
+
+func (o *Outbox) newSalt(mark share.Mark) error {
+	var s salt
+	rand.Read(s[:])
+	path := o.saltsPath(mark)
+	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return appendDurably(path, append(mark[:], s[:]...))
+}
+
+func appendDurably(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close(), plain.SyncDir(filepath.Dir(path)))
+}
