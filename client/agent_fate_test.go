@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/ops/agent"
 )
 
@@ -80,5 +81,116 @@ func TestCallersThatWaitKeepNoRequestOffTheAgentsDisk(t *testing.T) {
 	}
 	for _, e := range listed.Entries {
 		call("DELETE /v1/outbox/"+e.Ticket, "", nil, nil)
+	}
+}
+
+func TestAnAgentStoresAKeyAsItIsGiven(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	var first agent.Receipt
+	g.serveAgent(profile)("POST /v1/trades?to=bob&wait=300", `"order"`, body, &first)
+	if g.order(profile, `"order"`, body).ID != first.ID {
+		t.Error("a build that takes the key as it is would miss its trade")
+	}
+}
+
+func TestAnEncodingRefusesNoSavedTrade(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", gzipMagic)
+	if status := g.serveAgent(profile)("POST /v1/trades?to=bob&wait=300", "order", gzipMagic, nil); status != 200 {
+		t.Errorf("the repeat gets %d", status)
+	}
+}
+
+func TestAnAgentWithdrawsNoTradeThatWasSavedAfterItsImage(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, image := g.install(1), g.install(1)
+	call, release := g.serveAgent(profile), g.holdTrades()
+	var entry agent.OutboxEntry
+	call("POST /v1/trades?to=bob&wait=0", "order", body, &entry)
+	g.must(os.CopyFS(filepath.Join(image, "agent"), os.DirFS(filepath.Join(profile, "agent"))))
+	release()
+	call("POST /v1/trades?to=bob&wait=300", "order", body, nil)
+
+	defer g.holdTrades()()
+	if status := g.serveAgent(image)("DELETE /v1/outbox/"+entry.Ticket, "", nil, nil); status != 409 {
+		t.Errorf("the withdrawal gets %d", status)
+	}
+}
+
+func TestOnlyTheRequestThatAcceptedAnOfferIsToldSo(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	restored := g.backUp(profile)
+	offer, err := json.Marshal(g.offerToAnn(time.Now().Add(time.Hour)))
+	g.must(err)
+	g.serveAgent(profile)("POST /v1/deals?wait=300", "first", offer, nil)
+	call := g.serveAgent(restored)
+	for range 2 {
+		if second, first := call("POST /v1/deals?wait=300", "second", offer, nil), call("POST /v1/deals?wait=300", "first", offer, nil); second != 409 || first != 200 {
+			t.Errorf("after a restoration another key gets %d, and the first %d", second, first)
+		}
+	}
+}
+
+func TestAQueuedAcceptanceThatAProgramOvertakesIsNotTheFirst(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, offer := g.install(1), g.offerToAnn(time.Now().Add(time.Hour))
+	text, err := json.Marshal(offer)
+	g.must(err)
+	call, release := g.serveAgent(profile), g.holdTrades()
+	call("POST /v1/deals?wait=0", "queued", text, nil)
+	third := newFake(t, g.World, "third")
+	third.roster.Store(g.inForce)
+	_, err = deal.Accept(within(t, ample), g.outboxAt(t, filepath.Join(profile, "outbox"), third), offer)
+	g.must(err)
+	release()
+	if status := call("POST /v1/deals?wait=300", "queued", text, nil); status != 409 {
+		t.Errorf("the request that was overtaken gets %d", status)
+	}
+}
+
+func TestAKeylessTradeBlocksNoEqualOneOnceItsOutcomeIsKnown(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	call, release := g.serveAgent(profile), g.holdTrades()
+	call("POST /v1/trades?to=bob&wait=0", "", body, nil)
+	release()
+	repeatUntil(t, "the trade was saved", func() bool {
+		var listed agent.Outbox
+		call("GET /v1/outbox", "", nil, &listed)
+		return len(listed.Entries) == 0
+	})
+	var problem agent.Problem
+	if call("POST /v1/trades?to=bob&wait=300", "", body, &problem); problem.SavedAs == nil {
+		t.Errorf("a prompt repeat is not told of the first trade: %+v", problem)
+	}
+	if status := g.serveAgent(g.backUp(profile))("POST /v1/trades?to=bob&wait=300", "", body, nil); status != 200 {
+		t.Errorf("in a later run an equal trade gets %d", status)
+	}
+}
+
+func TestAnEntryLeavesTheOutboxOnceItsSlipIsMended(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", body)
+	slip, _ := onlySlip(t, filepath.Join(profile, "outbox"))
+	g.must(os.WriteFile(slip, []byte("damaged"), 0o600))
+	call := g.serveAgent(profile)
+	damaged := call("POST /v1/trades?to=bob&wait=300", "order", body, nil)
+	g.recoverOutbox(profile)
+	g.must(os.Remove(slip))
+	mended := call("POST /v1/trades?to=bob&wait=300", "order", body, nil)
+	var listed agent.Outbox
+	if call("GET /v1/outbox", "", nil, &listed); damaged != 500 || mended != 200 || len(listed.Entries) > 0 {
+		t.Errorf("the answers are %d and %d, and %d entries stay", damaged, mended, len(listed.Entries))
 	}
 }

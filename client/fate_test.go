@@ -152,14 +152,50 @@ func TestOfCallsThatOverlapOneIsTheFirst(t *testing.T) {
 	profile := g.install(1)
 	g.leavePending(profile, false)
 	_, o := g.start(profile)
-	_, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: func(_, _ client.Address) ([]byte, error) {
+	overtake := sync.OnceFunc(func() {
 		if _, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: always(body)}); repeated || err != nil {
 			t.Errorf("the call that ends first is taken for a repeat, or fails: %v", err)
 		}
+	})
+	_, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: func(_, _ client.Address) ([]byte, error) {
+		overtake()
 		return body, nil
 	}})
 	if !repeated || err != nil {
 		t.Errorf("the call that it overtook is taken for the first, or fails: %v", err)
+	}
+}
+
+// Each process has a gateway of its own, which holds its trade until the other's has come too.
+func TestOfAcceptancesThatOverlapOneIsTheFirst(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	dir, offer := t.TempDir(), g.offerToAnn(time.Now().Add(time.Hour))
+	var arriving sync.WaitGroup
+	arriving.Add(2)
+	codes := make(chan client.Code)
+	for _, gateway := range []*fake{g.bad, g.good} {
+		arrive := sync.OnceFunc(arriving.Done)
+		gateway.set(vice{gate: func(_ context.Context, procedure string) error {
+			if procedure == submits {
+				arrive()
+				arriving.Wait()
+			}
+			return nil
+		}})
+		o := g.outboxAt(t, dir, gateway)
+		o.WaitToDrop(ample)
+		go func() {
+			receipt, err := deal.Accept(ctx, o, offer)
+			arrive()
+			if receipt == nil || receipt.Position != 1 {
+				t.Errorf("an acceptance does not get the one receipt: %v", err)
+			}
+			codes <- client.CodeOf(err)
+		}()
+	}
+	if one, other := <-codes, <-codes; one+other != client.ErrReplayed {
+		t.Errorf("the two acceptances get %q and %q", one, other)
 	}
 }
 

@@ -64,3 +64,6 @@ func (o *Outbox) LimitScan(trades uint64) { o.maxScan = trades }
 
 // SpendAllTokens leaves the Ledger as trades that are shed for a while do.
 func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()), time.Now()) }
+
+// WaitToDrop sets how long a receipt waits for its slip's lock, which a slow disk may hold.
+func (o *Outbox) WaitToDrop(d time.Duration) { o.dropWait = d }

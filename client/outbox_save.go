@@ -16,8 +16,8 @@ import (
 // errPassedOn says that a draft will bind nobody, and that its reference has another slip by now.
 var errPassedOn = errors.New("the reference has passed to another draft")
 
-// dropWait is the longest that the receipt of a trade that binds waits for its slip's lock.
-const dropWait = 2 * time.Second
+// maxDropWait is the longest that the receipt of a trade that binds waits for its slip's lock.
+const maxDropWait = 2 * time.Second
 
 // save returns the receipt of a slip's trade between two addresses, with the error of Binds.
 func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Address) (*Receipt, error) {
@@ -39,7 +39,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 		dropping := ctx
 		if err == nil { // the draft of a trade that does not bind must go, or its reference may yet be passed on
 			var cancel context.CancelFunc
-			dropping, cancel = context.WithTimeout(ctx, dropWait)
+			dropping, cancel = context.WithTimeout(ctx, o.dropWait)
 			defer cancel()
 		}
 		s.repeated, _ = o.dropDraft(dropping, path, s)

@@ -297,10 +297,15 @@ func TestATradeInDoubtBindsOnceAcrossNewKeys(t *testing.T) {
 			g.replaceKeysOf(name, profile)
 			var retries sync.WaitGroup
 			for range 4 {
-				_, o := g.start(profile)
+				m, o := g.start(profile)
 				retries.Go(func() {
 					r, err := o.SubmitTo(within(t, ample), "order", "bob", func(_, _ client.Address) ([]byte, error) { return body, nil })
-					if err != nil || r.Position != 1 || (r.ID == old) != saved {
+					var trade *client.Trade
+					if err == nil {
+						trade, err = m.ReadReceipt(within(t, ample), r)
+					}
+					oldKeys := err == nil && trade.Author == readtest.Author.Address().Sign && trade.To == counterparty
+					if err != nil || r.Position != 1 || oldKeys != saved || saved && r.ID != old {
 						t.Errorf("after %s's new keys, with the first trade saved: %v: %v", name, saved, err)
 					}
 				})

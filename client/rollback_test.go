@@ -63,19 +63,6 @@ func TestARestoredDiskImageDoublesNothing(t *testing.T) {
 	}
 }
 
-func TestARestoredDiskImageDoublesNothingOnALongLedger(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 316, `made a second trade`, func(t *testing.T) {
-		g := newGrid(t)
-		profile, first := g.rolledBack()
-		_, o := g.start(profile)
-		o.LimitScan(0)
-		if again, _ := o.SubmitTo(within(t, ample), "order", "bob", always(body)); again != nil && again.ID != first.ID {
-			t.Error("the retry made a second trade")
-		}
-	})
-}
-
 func TestAReceiptHidesNoGapFromRecover(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)

@@ -74,9 +74,13 @@ func (a *Agent) noteUnanswered(content, key string) {
 }
 
 // noteListed records that a listing of the outbox has told which trades have left the queue.
-func (a *Agent) noteListed() {
+func (a *Agent) noteListed(entries []OutboxEntry) {
+	queued := make(map[string]bool, len(entries))
+	for _, e := range entries {
+		queued[e.Key] = e.State == stateQueued
+	}
 	for name, key := range a.keyless.untold.Range {
-		if !a.queue.waits(key.(string)) {
+		if !queued[key.(string)] && !a.queue.waits(key.(string)) {
 			a.noteTold(name.(string), key.(string))
 		}
 	}

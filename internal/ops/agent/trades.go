@@ -238,8 +238,9 @@ type Outbox struct {
 }
 
 func (a *Agent) listOutbox(context.Context, *struct{}) (*reply[Outbox], error) {
-	a.noteListed()
-	return &reply[Outbox]{Outbox{a.queue.list()}}, nil
+	entries := a.queue.list()
+	a.noteListed(entries)
+	return &reply[Outbox]{Outbox{entries}}, nil
 }
 
 type ticketInput struct {
