@@ -194,3 +194,33 @@ func TestAnEntryLeavesTheOutboxOnceItsSlipIsMended(t *testing.T) {
 		t.Errorf("the answers are %d and %d, and %d entries stay", damaged, mended, len(listed.Entries))
 	}
 }
+
+func TestAnAgentNamesNoOtherTradeAsARequestsOwn(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", body)
+	defer g.holdTrades()()
+	var problem agent.Problem
+	if g.serveAgent(profile)("POST /v1/trades?to=bob&wait=0", "order", []byte("another"), &problem); problem.SavedAs != nil {
+		t.Errorf("a trade that was never saved gets %+v", problem)
+	}
+}
+
+func TestAnAgentListsNoSavedKeyAsFailed(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	call, release := g.serveAgent(profile), g.holdTrades()
+	call("POST /v1/trades?to=nobody&wait=0", "order", body, nil)
+	release()
+	var listed agent.Outbox
+	repeatUntil(t, "the request failed", func() bool {
+		call("GET /v1/outbox", "", nil, &listed)
+		return listed.Entries[0].State == "failed"
+	})
+	g.order(profile, "order", body)
+	if call("GET /v1/outbox", "", nil, &listed); len(listed.Entries) > 0 {
+		t.Error("the key is still listed")
+	}
+}

@@ -50,6 +50,21 @@ func (o *Outbox) Has(reference string) (mayBeSaved, saved bool) {
 	return fate != Unsent, fate == Saved
 }
 
+// SavedAs returns the ID of an order's trade, if the outbox knows that very order to be saved. It needs no network.
+func (o *Outbox) SavedAs(given Order) (ID, bool) {
+	ord := o.byName(context.Background(), given)
+	o.respell(ord)
+	s, err := o.load(o.path(ord.Reference))
+	if err != nil {
+		s, _, err = o.marked(ord.Reference)
+	}
+	if err != nil || s.Draft != nil {
+		return ID{}, false
+	}
+	_, _, ok, _ := o.match(ord, func(keys *Keys, to Address, body []byte) bool { return s.Trade == o.summary(keys, s.ID, to, body) })
+	return s.ID, ok
+}
+
 // Recovered reports whether a reference was read back from the ledger, so that the caller's own record of it may be lost too.
 func (o *Outbox) Recovered(reference string) bool {
 	_, _, err := o.marked(reference)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -184,7 +185,7 @@ func TestOfAcceptancesThatOverlapOneIsTheFirst(t *testing.T) {
 			return nil
 		}})
 		o := g.outboxAt(t, dir, gateway)
-		o.WaitToDrop(ample)
+		o.WaitUpTo(ample)
 		go func() {
 			receipt, err := deal.Accept(ctx, o, offer)
 			arrive()
@@ -285,5 +286,8 @@ func TestAVoidThatMeetsANewKeyIsSavedAgain(t *testing.T) {
 		if receipts, err := deal.Void(ctx, o, terms, "stolen key"); err != nil || receipts[0].Position != 2 || receipts[1].Position != 3 {
 			t.Fatalf("the void is not saved once to each party: %v", err)
 		}
+	}
+	if _, err := deal.Void(ctx, o, terms, "Stolen key"); err == nil || strings.Contains(err.Error(), "stands") {
+		t.Errorf("with another reason the void gives %v", err)
 	}
 }

@@ -65,5 +65,5 @@ func (o *Outbox) LimitScan(trades uint64) { o.maxScan = trades }
 // SpendAllTokens leaves the Ledger as trades that are shed for a while do.
 func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()), time.Now()) }
 
-// WaitToDrop sets how long a receipt waits for its slip's lock, which a slow disk may hold.
-func (o *Outbox) WaitToDrop(d time.Duration) { o.dropWait = d }
+// WaitUpTo sets how long the outbox's check may take, and how long a receipt waits for its slip's lock.
+func (o *Outbox) WaitUpTo(d time.Duration) { o.checkTime, o.dropWait = d, d }

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -65,19 +64,6 @@ func (o *Outbox) origin(ord *order, keys *Keys, latest ...Address) (_ share.Orig
 	return share.Origin{}, false, nil
 }
 
-// idsOf returns the IDs that an order's trade has under some of the member's keys.
-func (o *Outbox) idsOf(ord *order, under []*Keys) (ids []ID, _ error) {
-	for _, keys := range under {
-		origin, ok, err := o.origin(ord, keys)
-		if err != nil {
-			return nil, err
-		} else if ok {
-			ids = append(ids, keys.IDOf(o.member.ledger.verifier.Ledger(), origin))
-		}
-	}
-	return ids, nil
-}
-
 // seek asks the ledger for an order's trade under some of the member's keys, and keeps it as a search would.
 func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found bool, _ error) {
 	m := o.member
@@ -86,17 +72,29 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			return false, undecided(err)
 		}
 	}
-	ids, err := o.idsOf(ord, under)
-	for _, id := range ids {
-		t, err := m.readOwn(ctx, id)
-		if t != nil {
+	for _, keys := range under {
+		t, err := o.savedBy(ctx, ord, keys)
+		if t != nil && err == nil {
 			found, err = true, o.keep(ctx, t)
 		}
 		if err != nil && code.Of(err) != code.UnknownID {
 			return false, undecided(err)
 		}
 	}
-	return found, err
+	return found, nil
+}
+
+// savedBy returns the trade that one of the member's keys has made of an order, unless its slip was deleted.
+func (o *Outbox) savedBy(ctx context.Context, ord *order, keys *Keys) (t *Trade, _ error) {
+	first, ok, err := o.origin(ord, keys)
+	for origin := &first; ok && origin != nil && err == nil; {
+		t, err = o.member.readOwn(ctx, keys.IDOf(o.member.ledger.verifier.Ledger(), *origin))
+		if t == nil || err != nil {
+			break
+		}
+		origin, err = o.successor(keys, origin.Mark, t.ID, t.Position)
+	}
+	return t, err
 }
 
 // isRepeat reports whether an order's receipt was another's first.
@@ -105,8 +103,12 @@ func (o *Outbox) isRepeat(ord *order, s *slip, receipt *Receipt) (bool, error) {
 	if !s.ID.Undated() { // an earlier build made it
 		return hadBefore, nil
 	}
-	ids, err := o.idsOf(ord, o.member.allKeys())
-	return !slices.Contains(ids, s.ID) || hadBefore && ord.Caller == "", err
+	for _, keys := range o.member.allKeys() {
+		if origin, ok, err := o.origin(ord, keys); err != nil || ok && keys.IDOf(o.member.ledger.verifier.Ledger(), origin) == s.ID {
+			return hadBefore && ord.Caller == "", err
+		}
+	}
+	return true, nil
 }
 
 // saltsFolder has a random salt for each reference that was forgotten, which gives an equal order under it another ID.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
 )
 
 // startOnLongLedger opens an outbox whose ledger has grown too much for any search that nobody asked for.
@@ -25,7 +28,7 @@ func (g *grid) startOnLongLedger(profile string) *client.Outbox {
 func (g *grid) loseSlips(profile string) {
 	slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
 	g.must(err)
-	for _, path := range slips {
+	for _, path := range append(slips, filepath.Join(profile, "outbox", "stamp.saved")) {
 		g.must(os.Remove(path))
 	}
 }
@@ -66,6 +69,7 @@ func TestARestoredDiskImageRefusesAnotherBody(t *testing.T) {
 	g := newGrid(t)
 	profile, _ := g.rolledBack()
 	_, o := g.start(profile)
+	o.WaitUpTo(ample)
 	if _, err := o.SubmitTo(within(t, ample), "order", "bob", always([]byte("changed"))); !errors.Is(err, client.ErrReplayed) {
 		t.Error(err)
 	}
@@ -135,5 +139,93 @@ func TestATypedReferenceIsFoundHoweverItIsSpelled(t *testing.T) {
 	}
 	if r := g.order(profile, "a", body); r.Position == 1 {
 		t.Error("a program's references, which may be any bytes, are taken for typed ones")
+	}
+}
+
+func TestAnOddlyTypedReferenceIsRefusedUnlessItIsKnown(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "known\u200e", body)
+	_, o := g.start(profile)
+	for reference, want := range map[string]client.Code{"known\u200e": "", "a\u200e": client.ErrMalformed, "a\u00adb": client.ErrMalformed, "a\r": ""} {
+		if _, _, err := o.SubmitOrRepeat(within(t, ample), client.Order{Reference: reference, Typed: true, To: "bob", Body: always(body)}); client.CodeOf(err) != want {
+			t.Errorf("%+q gives %v", reference, err)
+		}
+	}
+}
+
+func TestDeletingASlipFreesItsReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	for week := uint64(1); week <= 4; week++ {
+		for range 2 {
+			if r := g.order(profile, "standing order", body); r.Position != week {
+				t.Fatalf("in week %d the order gets the receipt of week %d", week, r.Position)
+			}
+		}
+		slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
+		g.must(err, os.Remove(slips[0]))
+		profile = g.backUp(profile)
+		g.recoverOutbox(profile)
+		if week == 3 {
+			g.replaceKeysOf("ann", profile)
+		}
+	}
+}
+
+func TestACheckThatCannotEndStopsNoTrade(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "earlier", body)
+	g.Trade(1, 100)
+	v := vice{gate: func(ctx context.Context, procedure string) error {
+		if procedure == api.GatewayServiceBlocksProcedure {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}}
+	g.bad.set(v)
+	g.good.set(v)
+	repeatUntil(t, "a call with a short deadline saved its trade", func() bool {
+		_, o := g.start(profile)
+		_, err := o.SubmitTo(within(t, 4*time.Second), "order", "bob", always(body))
+		return err == nil
+	})
+}
+
+func TestARecoveryNeedsNoBlockFromBeforeItsBackup(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	_, restored := g.tradeAndRestore((*grid).backUp)
+	v := vice{blocks: func(r *api.BlocksResponse) {
+		if first := r.Blocks[0].Block; bytes.Equal(first, wire.Marshal(g.Blocks()[len(g.Blocks())-2].Block)) {
+			t.Error("the block of the backup's last trade was fetched")
+		}
+	}}
+	g.bad.set(v)
+	g.good.set(v)
+	g.recoverOutbox(restored)
+}
+
+func TestARecoveryRevivesNoReferenceThatIsForgottenMeanwhile(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	dir := t.TempDir()
+	g.Trade(1, 100)
+	controller, recovering := g.outboxAt(t, dir, g.good), g.outboxAt(t, dir, g.bad)
+	first, err := controller.SubmitTo(ctx, "order", "bob", always(body))
+	g.must(err)
+	// The slip is away while the recovery lists the folder, and is forgotten before the recovery reads its trade.
+	slip, content := onlySlip(t, dir)
+	g.must(os.Remove(slip))
+	forget := sync.OnceValue(func() error { return errors.Join(os.WriteFile(slip, content, 0o600), controller.Forget("order")) })
+	g.bad.set(vice{shown: func([]byte) error { return forget() }})
+	_, err = recovering.Recover(ctx, 1)
+	g.must(err)
+	if next, err := controller.SubmitTo(ctx, "order", "bob", always(body)); err != nil || next.ID == first.ID {
+		t.Errorf("the next order is not saved: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -28,9 +29,8 @@ const (
 	// fleetCheck bounds the trades that all members together look through to check outboxes that seem complete,
 	// since a power cut starts them all at once. Among 40,000 that is 140 KB each.
 	fleetCheck = 40_000_000
-	// A check gives up if one step takes checkStep, as when an archive is down, or after so many trades with no mark.
-	checkStep     = 5 * time.Second
-	checkUnmarked = 32
+	// maxCheckTime bounds what that check delays a trade by, as on a narrow link, or while an archive is down.
+	maxCheckTime = 2 * time.Second
 )
 
 // Recover makes an outbox safe to use after it was lost, or restored from a backup or a disk image. It reads the
@@ -39,7 +39,7 @@ const (
 // cannot be known by one. A new reference with the same counterparty and body as such a trade is refused with ErrReplayed.
 // See Unread for trades that are written off.
 //
-// It begins at a position, or for 0 where unbroken searches have reached, and costs what Find does from there.
+// It begins at a position, or for 0 after the latest receipt that the outbox has, and costs what Find does from there.
 // For an outbox that was only moved, and has missed nothing, give the result of Member.End. A call that fails keeps its progress.
 //
 // Submit recovers by itself if the ledger has grown little since a restoration. If it notices
@@ -56,8 +56,7 @@ func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error
 	if from > end {
 		return 0, code.BadConfig.Errorf("from: is %d, but the ledger has only %d trades", from, end-1)
 	}
-	before := cmp.Or(from, stamp.Searched+1) - 1
-	return o.scan(ctx, member.Stamp{Position: before, Searched: before}, end)
+	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end)
 }
 
 // noStamp is what is read in a folder that 8315baf left, or that the caller has made.
@@ -67,6 +66,10 @@ var noStamp = member.Stamp{State: member.Complete}
 func (o *Outbox) stamp() (member.Stamp, error) {
 	o.stamping.Lock()
 	defer o.stamping.Unlock()
+	return o.stampLocked()
+}
+
+func (o *Outbox) stampLocked() (member.Stamp, error) {
 	s, err := member.ReadStamp(o.dir)
 	if err != nil {
 		return s, fmt.Errorf("reading the outbox: %w", err)
@@ -87,6 +90,10 @@ func (o *Outbox) stamp() (member.Stamp, error) {
 func (o *Outbox) writeStamp(s member.Stamp) error {
 	o.stamping.Lock()
 	defer o.stamping.Unlock()
+	return o.writeStampLocked(s)
+}
+
+func (o *Outbox) writeStampLocked(s member.Stamp) error {
 	s.Key = o.member.Address().Sign
 	err := s.Write(o.dir)
 	o.stamped = o.stamped || err == nil
@@ -102,20 +109,13 @@ func (o *Outbox) seemsComplete() bool {
 
 // advanceStamp records a receipt's position, so that a restored copy of the outbox need look only at later trades.
 func (o *Outbox) advanceStamp(position uint64) {
-	stamp, err := o.stamp()
+	o.stamping.Lock()
+	defer o.stamping.Unlock()
+	stamp, err := o.stampLocked()
 	if err == nil && o.checked.Load() && stamp.State == member.Complete && stamp.Position < position {
 		stamp.Position = position
-		_ = o.writeStamp(stamp) // an earlier position is as safe
+		_ = o.writeStampLocked(stamp) // an earlier position is as safe
 	}
-}
-
-// reaching returns a stamp after a search that began at its position, and has passed over nothing up to another.
-func reaching(s member.Stamp, state member.OutboxState, position uint64) member.Stamp {
-	if s.Searched == s.Position {
-		s.Searched = position
-	}
-	s.State, s.Position = state, position
-	return s
 }
 
 // catchUp returns nil once nothing suggests that the outbox lacks one of the member's references.
@@ -138,7 +138,7 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 	switch {
 	case err != nil || stamp.State == member.Complete:
 	case tip.End() <= stamp.Position+1+o.maxScan:
-		_, err = o.scan(ctx, stamp, tip.End())
+		_, err = o.scan(ctx, stamp.Position+1, tip.End())
 	default:
 		return code.BadConfig.Errorf("outbox: %s was copied, restored or lost, so it may not know the references of trades from position %d on, "+
 			"and the trade was not sent. Run `sealed member recover`, or call Outbox.Recover. "+
@@ -151,31 +151,37 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// check tells whether an outbox that shows no sign of it has been rolled back, as by a disk image. It has
-// if the ledger holds a marked trade of the member's that it does not know. What the check leaves out is left to Recover.
+// check looks for the marked trades that an outbox lacks though it shows no sign of that, as after a disk image. It proves
+// nothing, since it ends with its budget. An equal order is safe by its ID, and this lets the outbox refuse another body too.
+// It returns Restored for a trade of an earlier build, whose ID is random: only a whole search keeps those from being repeated.
 func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (member.OutboxState, error) {
-	m, limit, isNew := o.member, o.maxScan, stamp.State == member.ProbablyNew
-	patience := limit
-	if !isNew {
-		m, patience = m.WithTimeout(checkStep), checkUnmarked
-		if r := m.ledger.Roster(); r != nil {
-			limit = min(limit, fleetCheck/uint64(max(r.Members(), 1)))
-		}
+	limit, wait := o.maxScan, o.checkTime
+	if r := o.member.ledger.Roster(); r != nil && stamp.State != member.ProbablyNew {
+		limit = min(limit, fleetCheck/uint64(max(r.Members(), 1)))
 	}
-	next := stamp
-	next.State = member.Complete
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	next := member.Stamp{State: member.Complete, Key: stamp.Key, Position: stamp.Position}
 	if end > stamp.Position+1 && end <= stamp.Position+1+limit {
-		missed, unmarked, err := o.seekMissed(ctx, m, stamp.Position+1, patience)
-		switch {
-		case missed:
+		checking, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		errDated := errors.New("the trade has a random ID")
+		switch o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
+			if t.mark == nil {
+				return nil
+			} else if !t.ID.Undated() {
+				return errDated
+			}
+			return o.keep(checking, t)
+		}) {
+		case errDated:
 			return member.Restored, nil
-		case err != nil && (isNew || ctx.Err() != nil):
-			return stamp.State, err
-		case err == nil && unmarked == 0:
-			next = reaching(stamp, member.Complete, end-1)
+		case nil:
+			next.Position = end - 1
 		}
 	}
-	if isNew {
+	if stamp.State == member.ProbablyNew {
 		return member.Complete, o.writeStamp(next)
 	} else if now, err := o.stamp(); err == nil && now == stamp && next != stamp {
 		_ = o.writeStamp(next) // an earlier position is as safe
@@ -183,27 +189,9 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 	return member.Complete, nil
 }
 
-// seekMissed looks for a marked trade of the member's that the outbox lacks, until it has read so many that have no mark.
-func (o *Outbox) seekMissed(ctx context.Context, m *Member, from, patience uint64) (missed bool, unmarked uint64, _ error) {
-	enough := errors.New("enough")
-	err := o.eachUnknown(ctx, m, from, func(t *Trade) error {
-		if missed = t.mark != nil; !missed {
-			unmarked++
-		}
-		if missed || unmarked > patience {
-			return enough
-		}
-		return nil
-	})
-	if err == enough {
-		err = nil
-	}
-	return missed, unmarked, err
-}
-
 // eachUnknown visits the trades from a position on that the member has made, and that the outbox does not know as its own.
-func (o *Outbox) eachUnknown(ctx context.Context, m *Member, from uint64, visit func(*Trade) error) error {
-	known := sync.OnceValue(o.known)
+func (o *Outbox) eachUnknown(ctx context.Context, from uint64, visit func(*Trade) error) error {
+	m, known := o.member, sync.OnceValue(o.known)
 	for entry, err := range m.find(ctx, from, false, (*Keys).MarkAuthored) {
 		if err != nil {
 			return err
@@ -222,33 +210,35 @@ func (o *Outbox) eachUnknown(ctx context.Context, m *Member, from uint64, visit 
 	return nil
 }
 
-// madeMeanwhile reports whether another process has made a trade in this folder during the search. A slip's name begins with its mark.
+// madeMeanwhile reports whether another process has made or forgotten a trade in this folder during the search. A slip's name begins with its mark.
 func (o *Outbox) madeMeanwhile(t *Trade) bool {
 	if t.mark == nil {
 		return false
 	}
 	names, _ := fs.Glob(os.DirFS(o.dir), hex.EncodeToString(t.mark[:])+"*"+slipSuffix)
-	return slices.ContainsFunc(names, func(name string) bool {
+	kept := slices.ContainsFunc(names, func(name string) bool {
 		s, err := o.load(filepath.Join(o.dir, name))
 		return err == nil && s.ID == t.ID
 	})
+	forgotten, _ := os.ReadFile(filepath.Join(o.dir, forgottenFile)) // after the slips, since a trade is listed before its slip goes
+	return kept || bytes.Contains(forgotten, []byte(t.ID.String()))
 }
 
-// scan keeps every trade that the member made after a stamp's position, and then stamps the outbox as complete.
-func (o *Outbox) scan(ctx context.Context, start member.Stamp, end uint64) (found int, _ error) {
-	err := o.writeStamp(reaching(start, member.Restored, start.Position))
+// scan keeps every trade that the member made from a position on, and then stamps the outbox as complete.
+func (o *Outbox) scan(ctx context.Context, from, end uint64) (found int, _ error) {
+	err := o.writeStamp(member.Stamp{State: member.Restored, Position: from - 1})
 	if err != nil {
 		return 0, err
 	}
-	err = o.eachUnknown(ctx, o.member, start.Position+1, func(t *Trade) error {
+	err = o.eachUnknown(ctx, from, func(t *Trade) error {
 		if err := o.keep(ctx, t); err != nil {
 			return err
 		}
 		found++
-		return o.writeStamp(reaching(start, member.Restored, t.Position))
+		return o.writeStamp(member.Stamp{State: member.Restored, Position: t.Position})
 	})
 	if err != nil {
 		return found, err
 	}
-	return found, o.writeStamp(reaching(start, member.Complete, end-1))
+	return found, o.writeStamp(member.Stamp{State: member.Complete, Position: end - 1})
 }

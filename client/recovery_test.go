@@ -221,7 +221,7 @@ func TestABackupThatIsTakenDuringATradeDoublesNothing(t *testing.T) {
 	if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
 		t.Errorf("the retry made a second trade, or failed: %v", err)
 	}
-	if files, _ := filepath.Glob(filepath.Join(original, "outbox", "stamp*")); len(files) != 2 {
+	if files, _ := filepath.Glob(filepath.Join(original, "outbox", "stamp-*")); len(files) != 1 {
 		t.Errorf("two trades have left %v", files)
 	}
 }

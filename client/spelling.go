@@ -4,15 +4,18 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"tidewater.example/sealed/internal/base/code"
 )
 
 // Spellings lists the ways in which files and HTTP libraries write one reference: bare or in quotes, after a byte order
 // mark or a space, and before a line's end or a space. The bare one is first. One that is odder than these is not among its own.
 func Spellings(reference string) (all []string) {
-	bare := strings.TrimFunc(reference, func(c rune) bool { return unicode.IsSpace(c) || c == '\ufeff' || c == '\u200b' })
+	bare := strings.TrimFunc(reference, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
 	if inner, err := strconv.Unquote(bare); err == nil && bare[0] == '"' && inner != "" {
 		bare = inner
 	}
@@ -44,4 +47,20 @@ func (o *Outbox) respell(ord *order) {
 	if ord.Typed {
 		ord.Reference = o.Spelling(ord.Reference)
 	}
+}
+
+// checkSpelling refuses a new typed reference that looks like another, and would not be found under that one.
+func (ord *Order) checkSpelling() error {
+	if !ord.Typed {
+		return nil
+	}
+	unseen := func(c rune) bool {
+		return unicode.In(c, unicode.Cc, unicode.Cf) && !unicode.Is(unicode.Join_Control, c)
+	}
+	spellings := Spellings(ord.Reference)
+	if bare := spellings[0]; bare != "" && !strings.ContainsFunc(bare, unseen) && slices.Contains(spellings, ord.Reference) {
+		return nil
+	}
+	return code.Malformed.Errorf("the reference %+q has an invisible character, or much white space at an end, so it was not sent; "+
+		"mend this one alone, since references that were sent before must keep their spelling", ord.Reference)
 }

@@ -177,7 +177,9 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 	for _, to := range members {
 		reference := fmt.Sprint("sealed/void/", newID(m.Ledger().ID(), terms.Expires, encoded), "/", len(members), "/", to)
 		receipt, err := saveBinding(ctx, outbox, reference, to, body)
-		if err != nil {
+		if errors.Is(err, client.ErrReplayed) {
+			return receipts, fmt.Errorf("%w; the deal's void was begun with another reason, so give that one to see it finished", err)
+		} else if err != nil {
 			return receipts, fmt.Errorf("%w; the deal stands until %s has been sent the void", err, to)
 		}
 		receipts = append(receipts, receipt)

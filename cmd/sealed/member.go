@@ -61,7 +61,7 @@ func (c *memberReplaceKey) Run() error {
 type memberRecover struct {
 	profileFlag
 	Outbox  string        `placeholder:"DIR" help:"The outbox. The default is the profile's own."`
-	From    uint64        `xor:"start" placeholder:"POSITION" help:"Where to start looking. The outbox must lack no earlier trade. The default is where unbroken searches have reached."`
+	From    uint64        `xor:"start" placeholder:"POSITION" help:"Where to start looking. The outbox must lack no earlier trade. The default is after the latest receipt that the outbox has."`
 	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer."`
 
 	// Complete spares the search, which fetches 140 bytes for each trade on the ledger. It is off because only the
@@ -81,10 +81,18 @@ func (c *memberRecover) Run(ctx context.Context) error {
 			return err
 		}
 		found, err := outbox.Recover(ctx, c.From)
+		if err == nil {
+			_, _, err = m.RosterInForce(ctx)
+		}
 		if err != nil {
 			return err
 		}
 		state := "The outbox is up to date."
+		card, _ := m.Ledger().Roster().ByKey(m.Address().Sign)
+		if len(m.Ledger().Roster().AddressesOf(card.Name)) > len(m.Addresses()) {
+			state = "The profile lacks a former key of this member, so a retry of that key's trades would make them again. " +
+				"If you have that key, put it into the folder former, and run this again with --from 1."
+		}
 		unread, err := outbox.Unread()
 		if err != nil {
 			return err

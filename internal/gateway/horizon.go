@@ -39,9 +39,28 @@ func (e *epoch) ageOfBlock(height, position uint64) age {
 	return height <= e.horizon().Height
 }
 
-// ageOfTrade goes by the trade's birth. A false one misleads only about that trade.
-func (e *epoch) ageOfTrade(id share.ID) age {
-	return id.Birth() < share.BirthAt(time.UnixMilli(int64(e.horizon().TimeMs)))
+// ageOfTrade goes by the trade's birth, or if it has none by one dealer's word for its position. A false
+// one misleads only about that trade. A dealer that is slow, or of an earlier build, leaves it among the recent ones.
+func (e *epoch) ageOfTrade(ctx context.Context, id share.ID) (age, error) {
+	if !id.Undated() {
+		return id.Birth() < share.BirthAt(time.UnixMilli(int64(e.horizon().TimeMs))), nil
+	}
+	dealers := e.witnesses()
+	if len(dealers) == 0 || e.ageOfBlock(0, 1) == onDisk {
+		return onDisk, nil
+	}
+	done, err := e.g.limiters.send(ctx, lookingUp, 1)
+	if err != nil {
+		return onDisk, err
+	}
+	asking, cancel := context.WithTimeout(ctx, e.hedge(lookupHedge))
+	defer cancel()
+	position, err := dealers[0].Position(asking, id)
+	done(nil)
+	if err != nil || position == 0 {
+		return onDisk, nil
+	}
+	return e.ageOfBlock(0, position), nil
 }
 
 // of returns the queue for a kind of query about history of this age.

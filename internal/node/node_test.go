@@ -157,7 +157,7 @@ func TestEachMethodRefusesJunkAndTheWrongSender(t *testing.T) {
 	c.save(1)
 	links := c.impersonate(standby, peer.Options{})
 	to := c.Remote(dealer).Addr
-	for _, m := range []peer.Method{remote.Deliver, remote.Store, remote.Lookup, remote.Deny, remote.Tip, remote.Read, remote.ReadPast, remote.ReadList, remote.Columns, remote.Repair, remote.Status, remote.Blocks, remote.Manifest, remote.Committee} {
+	for _, m := range []peer.Method{remote.Deliver, remote.Store, remote.Lookup, remote.Position, remote.Deny, remote.Tip, remote.Read, remote.ReadPast, remote.ReadList, remote.Columns, remote.Repair, remote.Status, remote.Blocks, remote.Manifest, remote.Committee} {
 		if _, err := links.Call(c.ctx, to, m, []byte("junk")); !errors.Is(err, code.Malformed) {
 			t.Errorf("%s: %v", m.Name, err)
 		}

@@ -32,6 +32,7 @@ var (
 	Seal     = peer.Method{ID: 47, Name: "seal", Lane: peer.Fetch, MaxRequest: 8 * small}         // the same without its body, as a reader showed it
 	Coming   = peer.Method{ID: 54, Name: "coming", Lane: peer.Fetch, MaxRequest: small, MaxReply: ledger.MaxProvenCommittee}
 	Lookup   = peer.Method{ID: 3, Name: "lookup", Lane: peer.Prompt, MaxRequest: small, MaxReply: ledger.MaxReceiptBytes}
+	Position = peer.Method{ID: 125, Name: "position", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	Deny     = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Reads, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}
 	Read     = peer.Method{ID: 4, Name: "read", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}

@@ -84,6 +84,15 @@ func (n Node) Post(note []byte) { n.Network.Send(n.Addr, Post, note) }
 // Decree offers a dealer an encoded ledger.Decree to order, as a stranger may. It may be lost.
 func (n Node) Decree(decree []byte) { n.Network.Send(n.Addr, Decree, decree) }
 
+// Position returns the dealer's word for a trade's position, or 0 if it knows none. That takes no archive.
+func (n Node) Position(ctx context.Context, id share.ID) (position uint64, _ error) {
+	reply, err := n.Network.Call(ctx, n.Addr, Position, id[:])
+	if err == nil {
+		err = wire.Unmarshal(reply, wire.Func(func(c *wire.Codec) { c.U64(&position) }))
+	}
+	return position, err
+}
+
 // Lookup returns a trade's unchecked receipt. Only a dealer that votes says
 // UnknownID; another node says Unavailable.
 func (n Node) Lookup(ctx context.Context, id share.ID) ([]byte, error) {

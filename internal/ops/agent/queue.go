@@ -247,20 +247,21 @@ func (q *queue) askLedger(ctx context.Context, e *entry) error {
 	return nil
 }
 
-// dropDamaged removes the entry that damage has left in doubt under a key, now that its trade has a receipt.
-func (q *queue) dropDamaged(key string) {
-	ticket := fingerprint(key)
+// dropFailed removes a failed entry if that says nothing true any more, and reports whether it did. A failed entry never changes.
+func (q *queue) dropFailed(ticket string, outdated func(*entry) bool) bool {
 	defer q.lockFile(ticket)()
 	q.mu.Lock()
 	e := q.entries[ticket]
-	damaged := e != nil && e.State == stateFailed && e.damaged()
-	if damaged {
-		delete(q.entries, ticket)
-	}
+	failed := e != nil && e.State == stateFailed
 	q.mu.Unlock()
-	if damaged {
-		_ = q.files.remove(ticket) // or else the next run lists it again
+	if !failed || !outdated(e) {
+		return false
 	}
+	_ = q.files.remove(ticket) // or else the next run has it again
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.entries, ticket)
+	return true
 }
 
 func (e *entry) damaged() bool { return e.Error != nil && e.Error.Code == errDamaged }

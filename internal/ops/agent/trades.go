@@ -152,9 +152,13 @@ func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (
 	defer cancel()
 	receipt, err := a.send(ctx, r)
 	if receipt != nil {
-		a.queue.dropDamaged(r.Key)
+		a.queue.dropFailed(fingerprint(r.Key), (*entry).damaged)
 	}
-	if fate, id := a.outbox.Fate(r.Key); receipt == nil && fate == client.Saved && !client.IsFinal(err) {
+	order, _, unparsed := r.order()
+	if receipt != nil || unparsed != nil || client.IsFinal(err) {
+		return receipt, err
+	}
+	if id, saved := a.outbox.SavedAs(order); saved {
 		p := *problemOf(err)
 		p.SavedAs = &id
 		return nil, &p
@@ -238,9 +242,17 @@ type Outbox struct {
 }
 
 func (a *Agent) listOutbox(context.Context, *struct{}) (*reply[Outbox], error) {
-	entries := a.queue.list()
+	entries := slices.DeleteFunc(a.queue.list(), func(e OutboxEntry) bool {
+		return e.State == stateFailed && a.queue.dropFailed(e.Ticket, a.superseded)
+	})
 	a.noteListed(entries)
 	return &reply[Outbox]{Outbox{entries}}, nil
+}
+
+// superseded reports whether a refusal left an entry's key free, and a corrected request has been saved under it since.
+func (a *Agent) superseded(e *entry) bool {
+	fate, _ := a.outbox.Fate(a.outbox.Spelling(e.Key))
+	return fate == client.Saved && e.Error != nil && e.Error.SavedAs == nil && e.Error.Code != code.Replayed && !e.damaged()
 }
 
 type ticketInput struct {
@@ -248,5 +260,6 @@ type ticketInput struct {
 }
 
 func (a *Agent) withdraw(ctx context.Context, in *ticketInput) (*struct{}, error) {
+	a.queue.dropFailed(in.Ticket, a.superseded)
 	return nil, a.queue.withdraw(ctx, in.Ticket)
 }

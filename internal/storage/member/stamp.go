@@ -25,8 +25,7 @@ const stampFile = "stamp"
 type Stamp struct {
 	State    OutboxState
 	Key      sign.PublicKey // the member's, or zero if that is not recorded yet
-	Position uint64         // of its latest receipt or search; a search that nobody asked for begins after it
-	Searched uint64         // searches have proven that the outbox lacks no trade up to this position; no receipt moves it
+	Position uint64         // of its latest receipt or search; a search begins after it
 }
 
 // An OutboxState says whether an outbox may have missed trades after its stamp's position.
@@ -38,18 +37,14 @@ const (
 	ProbablyNew                    // it began empty, and nothing says whether there was one before it
 )
 
-// A stampRecord is a Stamp as it is stored. It is overwritten in place, which keeps the file's identity.
+// A stampRecord is a Stamp as it is stored. It is overwritten in place, which keeps the file's identity. Any bytes after it mean nothing.
 type stampRecord struct {
 	State       OutboxState
 	Key         sign.PublicKey
 	Position    uint64
 	NotPosition uint64 // the complement of Position, which shows damage or a torn read
 	File        uint64 // the identity of the file that it was written to
-
-	Searched, NotSearched uint64 // the stamps of e4252846 end before these
 }
-
-const searchedSize = 16
 
 // MakeOutbox makes an outbox's folder if need be, and stamps one that may stand in for a lost one.
 func MakeOutbox(dir string) error {
@@ -112,7 +107,7 @@ func ReadStamp(dir string) (Stamp, error) {
 		}
 		r.Position = min(r.Position, listed)
 	}
-	return Stamp{r.State, r.Key, r.Position, min(r.Searched, r.Position)}, nil
+	return Stamp{r.State, r.Key, r.Position}, nil
 }
 
 // readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.
@@ -121,17 +116,12 @@ func readRecord(f *os.File) (r stampRecord, _ error) {
 	n, err := f.ReadAt(data, 0)
 	if err != nil && err != io.EOF {
 		return r, err
-	} else if n < len(data)-searchedSize {
+	} else if n < len(data) {
 		return r, nil
 	}
 	_, err = binary.Decode(data, binary.BigEndian, &r)
 	if r.NotPosition != ^r.Position {
 		r.Position = 0
-	}
-	if n == len(data)-searchedSize {
-		r.Searched = r.Position
-	} else if r.NotSearched != ^r.Searched {
-		r.Searched = 0
 	}
 	return r, err
 }
@@ -185,7 +175,7 @@ func (s Stamp) Write(dir string) error {
 	}
 	err = movePosition(dir, old.Position, s.Position)
 	if err == nil {
-		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f), s.Searched, ^s.Searched})
+		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f)})
 	}
 	if err == nil && (s.State != Complete || old.State != Complete) {
 		err = errors.Join(f.Sync(), plain.SyncName(path))
