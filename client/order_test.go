@@ -148,7 +148,7 @@ func TestAnOddlyTypedReferenceIsRefusedUnlessItIsKnown(t *testing.T) {
 	profile := g.install(1)
 	g.order(profile, "known\u200e", body)
 	_, o := g.start(profile)
-	for reference, want := range map[string]client.Code{"known\u200e": "", "a\u200e": client.ErrMalformed, "a\u00adb": client.ErrMalformed, "a\r": ""} {
+	for reference, want := range map[string]client.Code{"known\u200e": "", "a\u200e": client.ErrMalformed, "a\u00adb": client.ErrMalformed, "b\r": ""} {
 		if _, _, err := o.SubmitOrRepeat(within(t, ample), client.Order{Reference: reference, Typed: true, To: "bob", Body: always(body)}); client.CodeOf(err) != want {
 			t.Errorf("%+q gives %v", reference, err)
 		}
