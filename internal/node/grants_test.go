@@ -46,6 +46,20 @@ func (c *cluster) decree(act ledger.Act, key group.Encoded, at ...devnet.Process
 	}
 }
 
+// hideDecree is hideOutcome for the block of the first decree after it is armed. Other blocks may come before it.
+func (c *cluster) hideDecree(lucky devnet.Process) (arm func(bool), frozen *atomic.Uint64) {
+	var before atomic.Pointer[ledger.Header]
+	arm = func(on bool) {
+		if before.Store(nil); !on {
+			return
+		}
+		proof, err := c.Remote(lucky).Registry(c.ctx, remote.RegistryRequest{})
+		ok(c.t, err)
+		before.Store(&proof.Header)
+	}
+	return arm, c.hideOutcome(lucky, func(h *ledger.Header) bool { return before.Load() != nil && h.Registry != before.Load().Registry && h.Height > before.Load().Height })
+}
+
 // revocationOf returns a first decree that revokes a key's grants.
 func revocationOf(key group.Encoded) ledger.Decree {
 	return ledger.Decree{Number: 1, Act: ledger.RevokeGrant, Grant: genesis.Grant{Key: key}}
@@ -65,8 +79,7 @@ func (c *cluster) rebuilds(m *client.Member) {
 func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) {
 	c := newCluster(t, 4, 4)
 	lucky := c.Nodes()[0]
-	var armed atomic.Bool
-	frozen := c.hideOutcome(lucky, func(*ledger.Header) bool { return armed.Load() })
+	arm, frozen := c.hideDecree(lucky)
 	c.up().quiet().save(1)
 	c.whole(c.Nodes()...)
 	holder, key := c.holder(devnet.MemberName(2))
@@ -74,7 +87,7 @@ func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) {
 		t.Fatalf("before the grant: %v", err)
 	}
 
-	armed.Store(true)
+	arm(true)
 	c.decree(ledger.IssueGrant, key, lucky)
 	c.stop(lucky)
 	if _, err := holder.ReadReceipt(c.ctx, c.saved[0].Receipt); !errors.Is(err, client.ErrUnconfirmed) {
