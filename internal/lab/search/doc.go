@@ -107,7 +107,7 @@
 //   - alarm, blame: No honest process logs an error, or refuses another honest one, unless a fault has earned that.
 //
 // One symptom is excused, and printed as KNOWN: the halt of bug 207, beside a dealer that has lost its watermark.
-// The silent dealers then return, and every check goes on.
+// The silent dealers then return, and every check goes on, unless over f dealers abstain.
 //
 // In storms no key is stolen, the members send no bad shares, and the liars compose no blocks of their own. They
 // need far more trials than ordering's simulator (make test-ordering) to meet a rare order of votes.

@@ -105,7 +105,7 @@ func keepStory(r result, output []byte) {
 	if *keep == "" || r.Broken == "" && len(r.Known) == 0 {
 		return
 	}
-	name := fmt.Sprintf("%s-%d", strings.ReplaceAll(cmp.Or(r.Broken, "known"), " ", "-"), r.Plan.Seed)
+	name := fmt.Sprintf("%s-%d-%d", strings.ReplaceAll(cmp.Or(r.Broken, "known"), " ", "-"), r.Plan.Seed, time.Now().UnixMilli())
 	if err := os.WriteFile(filepath.Join(*keep, name), output, 0o600); err != nil {
 		fmt.Println("keeping a story:", err)
 	}

@@ -51,7 +51,7 @@ func (w *world) cohorts() []*cohort {
 func (t *stormTrial) charge(h *host) bool {
 	cohorts := slices.DeleteFunc(t.cohorts(), func(g *cohort) bool { return !slices.Contains(g.members, h) })
 	for _, g := range cohorts {
-		if !g.faulty[h] && len(g.faulty) >= quorum.Size(t.plan.Seats).Faulty() {
+		if room := quorum.Size(t.plan.Seats).Faulty() - len(g.faulty); room < 0 || room == 0 && !g.faulty[h] {
 			return false
 		}
 	}
@@ -96,7 +96,7 @@ func (t *stormTrial) lookAt(h *host) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h.checked = checked
+	h.checked, h.voting = checked, s.Voting
 	if lost := h.markLost.Load(); lost != nil && s.Voting && asked.After(*lost) {
 		h.markLost.CompareAndSwap(lost, nil)
 	}
@@ -148,13 +148,13 @@ func (t *stormTrial) recount() {
 	}
 }
 
-// seat adds a committee. Those that were faulty as its winners are faulty in it.
+// seat adds a committee. Those that were faulty as its winners are faulty in it, and so is one that is locked out.
 func (t *stormTrial) seat(c *committee.Committee) {
 	g := newCohort(nil)
 	for _, seat := range c.Seats {
 		h := t.hosts[slices.IndexFunc(t.hosts, func(h *host) bool { return h.Key == seat.Key })]
 		g.members = append(g.members, h)
-		if t.winners != nil && t.winners.faulty[h] {
+		if t.winners != nil && t.winners.faulty[h] || t.keyless.Load() == h {
 			g.faulty[h] = true
 		}
 	}

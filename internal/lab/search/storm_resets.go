@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/protocol/ratchet"
@@ -15,6 +16,7 @@ import (
 
 // loseKeys takes one node's key file, and then plays its operator. The node is not counted as faulty, since
 // a reset brings back its vote without a block. That takes the spare, so its data folder must come to no harm.
+// A late winner votes by its key file, so it is counted.
 func (t *stormTrial) loseKeys(r *rand.Rand) {
 	h := oneOf(r, t.nodes()...)
 	_, _, founder := t.Genesis.Node(h.Key)
@@ -22,6 +24,9 @@ func (t *stormTrial) loseKeys(r *rand.Rand) {
 		return
 	}
 	defer t.keyless.Store(nil)
+	if !t.mayLoseKeys(h) {
+		return
+	}
 	o, lost := someOutage(), make(chan struct{})
 	o.meanwhile = func() {
 		h.lostKeys.Store(true)
@@ -44,6 +49,13 @@ func (t *stormTrial) loseKeys(r *rand.Rand) {
 			reset = s.CaughtUp && !s.LockedOut
 		}
 	}
+}
+
+func (t *stormTrial) mayLoseKeys(h *host) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seat := slices.Index(t.sitting().members, h)
+	return seat < 0 || !t.sitting().keys.Seats[seat].Keyless() || t.charge(h)
 }
 
 // reset does what `sealed operator reset` does on a running node's machine.

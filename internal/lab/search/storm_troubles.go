@@ -40,6 +40,7 @@ type host struct {
 	slowness           atomic.Int64              // the longest that a sync takes, in milliseconds
 	skew               int64                     // of its wall clock, in nanoseconds
 	markLost           atomic.Pointer[time.Time] // when its watermark was removed, if it has not voted since
+	voting             bool                      // when it was last looked at; the rig's lock guards it
 	replaced           bool
 	harmed             time.Time // when harm to its files was last allowed; the rig's lock guards it
 }

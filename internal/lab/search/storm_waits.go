@@ -22,20 +22,35 @@ func (t *stormTrial) requireTrade() {
 
 // endKnownHalt notes the symptom of bug 207: a calm has had no block for long, and the dealers are a quorum only with
 // those that have not voted since they lost their watermarks. The silent dealers then return, which must end the halt.
+// If over f have lost their watermarks or signing records, only their operators can end it, so the trial ends.
 func (t *stormTrial) endKnownHalt() {
+	if t.easeKnownHalt() {
+		t.end("", "")
+	}
+}
+
+func (t *stormTrial) easeKnownHalt() (lasts bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.storming() || time.Since(t.moved) < Bound/2 {
-		return
+		return false
 	}
-	dealers := t.sitting().members
-	able := slices.DeleteFunc(slices.Clone(dealers), func(h *host) bool { return h.role() == silent || h.markLost.Load() != nil })
-	away := slices.DeleteFunc(slices.Clone(dealers), func(h *host) bool { return h.role() != silent })
-	if len(away) == 0 || len(able) >= quorum.Size(t.plan.Seats).Quorum() {
-		return
+	var unsure, away []*host
+	for _, h := range t.sitting().members {
+		if h.markLost.Load() != nil {
+			unsure = append(unsure, h)
+		} else if h.role() == silent {
+			away = append(away, h)
+		}
+	}
+	f := quorum.Size(t.plan.Seats).Faulty()
+	if len(unsure)+len(away) <= f {
+		return false
 	}
 	t.outcome.Known = append(t.outcome.Known, Symptom{207, fmt.Sprintf("no block for %v among %s", Bound/2, t.sitting())})
-	for _, h := range away {
+	for _, h := range t.sitting().members {
 		t.cast(h, honest)
 	}
+	wiped := slices.DeleteFunc(away, func(h *host) bool { return h.voting || !h.lostDisk.Load() })
+	return len(unsure)+len(wiped) > f
 }
