@@ -57,7 +57,9 @@ func (c *cluster) hideDecree(lucky devnet.Process) (arm func(bool), frozen *atom
 		ok(c.t, err)
 		before.Store(&proof.Header)
 	}
-	return arm, c.hideOutcome(lucky, func(h *ledger.Header) bool { return before.Load() != nil && h.Registry != before.Load().Registry && h.Height > before.Load().Height })
+	return arm, c.hideOutcome(lucky, func(h *ledger.Header) bool {
+		return before.Load() != nil && h.Registry != before.Load().Registry && h.Height > before.Load().Height
+	})
 }
 
 // revocationOf returns a first decree that revokes a key's grants.
