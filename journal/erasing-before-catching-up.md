@@ -37,5 +37,5 @@ such a node counts as lagging while it adds blocks that are over 3 s old.
 
 ## What is left
 
-- A lapse is no block of its own, and takes the state to see. A node that lags erases a lapsed attempt's keys when it gets there, or when their epoch's number ends.
+- A lapse is no block of its own, and takes the state to see. [Bug 503](bugs/503-lapsed-keys-on-a-lagging-node.md) has the sentry take the word of f + 1 dealers for it.
 - A node that reaches nobody cannot erase ([bug 94](bugs/94-an-ex-dealer-keeps-its-share.md)). Before its history is open it knows only the nodes of genesis and its seeds.

@@ -51,7 +51,7 @@ func (fo *follower) heedSentry() {
 			replayed = time.Now()
 		}
 		height = v.Tip.Height
-		if fo.caughtUp.Load() && time.Since(replayed) > replayPause && (ahead == nil || ahead.Epoch <= v.Committee.Epoch) {
+		if fo.caughtUp.Load() && !fo.writes.hung() && time.Since(replayed) > replayPause && (ahead == nil || ahead.Epoch <= v.Committee.Epoch) {
 			return nil
 		}
 		return fo.sources.latestDealers(v)

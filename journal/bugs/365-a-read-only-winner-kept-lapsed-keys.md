@@ -10,7 +10,7 @@
 
 **Fix.** A read-only node notes the offers that it finds at its start. It erases one from the real disks once the block that voids it has a successor.
 
-A node whose overlay is full applies no more blocks, so it cannot see a lapse. Its keys go when their epoch ends. A node key that the ledger has replaced also stays in the real key file until there is room, because it may be a late winner's voting key, of which there is no other durable copy. It opens nothing.
+[503](503-lapsed-keys-on-a-lagging-node.md) and [504](504-a-read-only-node-kept-a-replaced-key.md) are what this left.
 
 **Cost.** None.
 

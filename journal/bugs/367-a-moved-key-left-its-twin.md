@@ -12,7 +12,7 @@
 
 The first fix forgot a place that was empty or seemed another's. A tester so left twins on a volume that was mounted late, and after a move by copying.
 
-It cannot help if the data folder is lost in the same move, or if the old place is on another machine. Nor can it reach a file that a node wrote into a bare mount point, once the volume hides that.
+It cannot help if the data folder is lost in the same move, or if the old place is on another machine. A bare mount point is [bug 502](502-a-share-in-a-bare-mount-point.md).
 
 **Cost.** One small file, written when a path changes.
 

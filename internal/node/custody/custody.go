@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type Files struct {
 func (f Files) place() keyring.Place {
 	return keyring.Place{FS: f.FS, Dir: f.Dir, KeyFS: f.KeyFS, KeyFile: f.Key}
 }
+
+func (f Files) real() bool { return f.FS == disk.OS && f.KeyFS == disk.OS }
 
 // Config is what a Keeper needs.
 type Config struct {
@@ -107,14 +110,18 @@ type Host interface {
 type Keeper struct {
 	Config
 	ring        *keyring.Ring
-	participant *handover.Participant    // only drive touches it, and the fields below
-	keyFile     []byte                   // what the key file should contain; nil if it is lost
-	spare       []byte                   // what the spare should contain; nil if there is none yet
-	seated      uint64                   // one more than the epoch that the host was last told of
-	beneath     map[uint64]*offerBeneath // by epoch; empty unless the Keeper is volatile
-	alarm       alarm
-	stagger     stagger
-	fanOut      fanOut
+	memory      sync.Mutex // see inMemory
+	participant *handover.Participant
+
+	// Only drive touches these.
+	keyFile      []byte                   // what the key file should contain; nil if it is lost
+	spare        []byte                   // what the spare should contain; nil if there is none yet
+	seated       uint64                   // one more than the epoch that the host was last told of
+	beneath      map[uint64]*offerBeneath // by epoch; empty unless the Keeper is volatile
+	rekeyBeneath *rekeyBeneath            // nil unless it is volatile
+	alarm        alarm
+	stagger      stagger
+	fanOut       fanOut
 
 	lockedOut  atomic.Bool
 	whispers   chan whisper                  // has room for every seat's
@@ -173,7 +180,11 @@ func open(c Config, s *ledger.State) (*Keeper, error) {
 	k.spare, _ = disk.Read(c.FS, k.sparePath()) // a bad one is made again; Load has synced the folder
 	k.participant.LoadSpare(k.spare)
 	k.participant.Found(k.loadFoundingKey(s.Committee))
+	if c.real() {
+		k.watchMounts()
+	}
 	if c.Volatile {
+		k.rekeyBeneath = pendingIn(key)
 		k.beneath = make(map[uint64]*offerBeneath)
 		for epoch, attempt := range k.participant.Offers() {
 			k.beneath[epoch] = &offerBeneath{attempt: attempt}
@@ -208,7 +219,10 @@ func (k *Keeper) Close() {
 func (k *Keeper) LockedOut() bool { return k.lockedOut.Load() }
 
 // LastSeated returns the last epoch in which the node is known to have sat, or 0. Call it before Run.
-func (k *Keeper) LastSeated() uint64 { return k.participant.LastSeated() }
+func (k *Keeper) LastSeated() (epoch uint64) {
+	k.inMemory(func() { epoch = k.participant.LastSeated() })
+	return epoch
+}
 
 // Run works until ctx ends, which is no error, or until the disk is in doubt.
 func (k *Keeper) Run(ctx context.Context, host Host) error {
@@ -216,8 +230,12 @@ func (k *Keeper) Run(ctx context.Context, host Host) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return k.drive(ctx, host) })
 	tasks.Go(func() error { return k.retire(ctx, host) })
+	tasks.Go(func() error {
+		k.forgetInTime(ctx, host)
+		return nil
+	})
 	tasks.Go(func() error { return k.sendResets(ctx) })
-	if k.FS == disk.OS && k.KeyFS == disk.OS {
+	if k.real() {
 		tasks.Go(func() error {
 			k.tendFolders(ctx, host)
 			return nil
@@ -307,26 +325,30 @@ func (k *Keeper) drive(ctx context.Context, host Host) error {
 
 func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	in.TipMs = s.Tip.TimeMs
-	k.participant.Forget(host.Sitting()) // the state may be far from the closing block
+	k.forget(host)
 	tookReset := false
 	if k.Volatile {
 		in.CaughtUp, in.Ready = false, false
 	} else {
 		tookReset = k.takeReset(s)
 	}
-	if err := k.act(host, s, k.participant.Step(s.Handover, in)); err != nil {
+	var out handover.Output
+	k.inMemory(func() { out = k.participant.Step(s.Handover, in) })
+	if err := k.act(host, s, out); err != nil {
 		return err
 	}
 	k.raiseAlarm(s)
 	if tookReset {
 		return disk.Shred(k.KeyFS, k.Key+keyring.ResetSuffix)
 	}
-	return k.dropBeneath(s, host.Sitting())
+	return errors.Join(k.dropBeneath(s, host.Sitting()), k.rekeyTheRealFile(s))
 }
 
 func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {
 	k.whispering[w.seat].Add(-1)
-	out, err := k.participant.Receive(s.Handover, w.from, w.message)
+	var out handover.Output
+	var err error
+	k.inMemory(func() { out, err = k.participant.Receive(s.Handover, w.from, w.message) })
 	if err != nil && !errors.Is(err, code.Replayed) && !errors.Is(err, code.Unavailable) {
 		host.Blame(w.from, err)
 	}
@@ -336,16 +358,18 @@ func (k *Keeper) receive(host Host, s *ledger.State, w whisper) error {
 // act carries out the participant's output. Secrets reach the disk before anything that
 // depends on them leaves.
 func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
-	defer clear(out.Save)
+	save := func() error { return nil }
+	if out.Save != nil {
+		wipe.Stack[wipe.Medium](func() { save = k.ring.Take(out.Save) })
+		clear(out.Save)
+	}
 	if out.NewlySeated {
 		if err := host.BeginRecord(s); err != nil {
 			return err
 		}
 	}
-	if out.Save != nil {
-		if err := k.ring.Save(out.Save); err != nil {
-			return err
-		}
+	if err := save(); err != nil {
+		return err
 	}
 	// The spare and the key file are written at once, so that an offer waits no longer on a slow disk.
 	var spare errgroup.Group
@@ -362,7 +386,9 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 	}
 	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
 		k.seated = epoch + 1
-		if err := host.Seat(s, k.participant.Keys(epoch)); err != nil {
+		var keys *handover.Keys
+		k.inMemory(func() { keys = k.participant.Keys(epoch) })
+		if err := host.Seat(s, keys); err != nil {
 			return err
 		}
 	}
@@ -400,14 +426,6 @@ func (k *Keeper) saveKeyFile(content []byte) error {
 func (k *Keeper) sparePath() string { return k.FS.PathJoin(k.Dir, keyring.SpareName) }
 
 func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.spare) }
-
-func (k *Keeper) show() {
-	keys := k.participant.Shown()
-	k.Network.Show(k.ID, keys...)
-	for _, key := range keys {
-		clear(key[:])
-	}
-}
 
 // mend writes again from memory any file that is damaged or missing.
 func (k *Keeper) mend() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/group"
@@ -31,6 +32,8 @@ type holding struct {
 	epoch      uint64
 	seat       int
 	chainShare group.Encoded // times the generator; zero if it has only keys
+
+	offer bid // for this epoch or a later one; zero if there is none
 }
 
 func (h holding) hasShare() bool { return h.chainShare != group.Encoded{} }
@@ -61,13 +64,16 @@ type inquiry struct {
 	witnesses sync.Map // the addresses that have proven a committee beyond the next
 	witnessed atomic.Int64
 
-	walker *ledger.Verifier                       // stands in for the share, if the holding has none
-	next   atomic.Pointer[ledger.ProvenCommittee] // nil until it is proven
+	voiding sync.Mutex
+	polls   *rate.Limiter
+	walker  *ledger.Verifier                       // stands in for the share, if the holding has none
+	next    atomic.Pointer[ledger.ProvenCommittee] // nil until it is proven
 }
 
 func (s *Sentry) inquire(ctx context.Context, h holding, returning bool) *inquiry {
 	q := &inquiry{holding: h, sentry: s, returning: returning, walker: ledger.NewVerifier(s.c.Genesis)}
 	q.ctx, q.cancel = context.WithCancel(ctx)
+	q.polls = rate.NewLimiter(rate.Every(pollEvery), 1)
 	q.calls.SetLimit(maxAsked)
 	return q
 }
@@ -120,12 +126,19 @@ func (q *inquiry) ask(from remote.Node) error {
 	ctx, cancel := context.WithTimeout(q.ctx, askFor)
 	defer cancel()
 	g, next := q.sentry.c.Genesis, q.next.Load()
-	status, err := from.Status(ctx, remote.StatusRequest{Brief: true})
+	offered := q.offer != bid{}
+	status, err := from.Status(ctx, remote.StatusRequest{Brief: true, Progress: offered})
+	if err == nil && offered && (status.TipEpoch <= q.epoch || !q.returning && !q.hasShare()) && q.voids(ctx, from, status) {
+		q.sentry.void(q.offer)
+	}
 	switch {
 	case err != nil:
 		return err
 	case status.TipEpoch <= q.epoch:
 		return code.Unavailable.Errorf("%s has no block of a later epoch", from.Name)
+	case !q.returning && !q.hasShare():
+		// Without a share to check the proof against, a liar's claim to be ahead must not put a winner's keys at stake.
+		return code.Unavailable.Errorf("this node will see for itself")
 	case q.returning && status.Epoch > q.epoch+1 && q.longOver(ctx, from):
 		return nil
 	}

@@ -78,7 +78,9 @@ func (k *Keeper) takeReset(s *ledger.State) bool {
 		return false
 	}
 	if err == nil {
-		err = k.participant.TakeReset(s.Handover, file, max(uint64(time.Now().UnixMilli()), s.Tip.TimeMs))
+		k.inMemory(func() {
+			err = k.participant.TakeReset(s.Handover, file, max(uint64(time.Now().UnixMilli()), s.Tip.TimeMs))
+		})
 	}
 	if err == nil {
 		k.Log.Info("took up the operator's reset", "file", path)

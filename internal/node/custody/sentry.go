@@ -26,10 +26,13 @@ const (
 // A Sentry erases the secrets of epochs whose closing blocks the node is far from having: while it opens its
 // history, waits for an archive or a snapshot, or replays. It needs only the files of secrets and the network.
 type Sentry struct {
-	c     Config // has the real file systems
-	seeds []string
-	ward  atomic.Pointer[Ward]
-	first atomic.Uint64 // the epochs before it are proven to be over
+	c      Config // has the real file systems
+	seeds  []string
+	ward   atomic.Pointer[Ward]
+	first  atomic.Uint64 // the epochs before it are proven to be over
+	voided atomic.Uint64 // the last attempt that is proven to have lapsed
+
+	pulses [2]pulse // of the place's sides
 
 	turn   chan struct{} // held while a Keeper opens, and while secrets are erased
 	keeper *Keeper       // the one that is open, or nil
@@ -46,7 +49,7 @@ type Ward struct {
 
 // NewSentry returns the Sentry of a node's files. Seeds are addresses to ask, besides the nodes of genesis.
 func NewSentry(c Config, seeds []string) *Sentry {
-	return &Sentry{c: c, seeds: seeds, turn: make(chan struct{}, 1)}
+	return &Sentry{c: c, seeds: seeds, turn: make(chan struct{}, 1), pulses: [2]pulse{make(pulse, 1), make(pulse, 1)}}
 }
 
 func (s *Sentry) lock() (unlock func()) {
@@ -67,19 +70,23 @@ func (s *Sentry) Run(ctx context.Context) {
 	var asking *inquiry
 	defer func() { asking.end() }()
 	var caughtUp bool
+	var level time.Time // when the node was last near the tip
 	for pause := firstLook; follow.Sleep(ctx, pause); {
 		var dealers []committee.Node
 		if w := s.ward.Load(); w != nil {
 			if dealers = w.Lagging(); dealers == nil {
 				asking.end()
-				asking, caughtUp, pause = nil, true, firstLook
+				asking, caughtUp, level, pause = nil, true, time.Now(), firstLook
 				continue
 			}
 		}
 		pause = askEvery
 		held, ok := s.oldest()
-		// Without a share to check the proof against, a liar's claim to be ahead must not put a winner's keys at stake.
-		if !ok || caughtUp && !held.hasShare() {
+		// A moment's lag in a handover is not worth a walk by seals, since no attempt lapses so soon.
+		if caughtUp && time.Since(level) < handover.LapseMs*time.Millisecond {
+			held.offer = bid{}
+		}
+		if !ok || caughtUp && !held.hasShare() && held.offer == (bid{}) {
 			continue
 		}
 		if asking == nil || asking.holding != held {
@@ -97,14 +104,23 @@ func (s *Sentry) Linger(ctx context.Context) {
 	}
 }
 
-// oldest describes the earliest epoch's secrets in the node's files.
+// oldest describes the earliest epoch's secrets in the node's files, and any offer.
 func (s *Sentry) oldest() (held holding, ok bool) {
 	held.epoch = math.MaxUint64
+	place := s.readablePlace()
 	wipe.Stack[wipe.Medium](func() {
-		data := keyring.New(s.c.place()).PeekUnmixed()
+		data := keyring.New(place).PeekUnmixed(s.first.Load())
 		defer clear(data)
 		var saved handover.Saved
 		ours := wire.Unmarshal(data, &saved) == nil && saved.Ledger == s.c.Genesis.ID() && saved.Identity == s.c.ID
+		var offered bid
+		for _, k := range saved.Secrets {
+			// The epoch's files are dropped whole, so they must hold nothing else.
+			if ours && !k.Seated && k.Attempt != s.voided.Load() && saved.IsAlone(k) {
+				offered = bidOf(k)
+			}
+		}
+		defer func() { held.offer = offered }()
 		for _, k := range saved.Secrets {
 			if ours && k.Epoch >= s.first.Load() && k.Epoch < held.epoch {
 				held, ok = holding{epoch: k.Epoch, seat: k.Seat}, true
@@ -125,7 +141,11 @@ func (s *Sentry) succeeded(epoch uint64) {
 	if w := s.ward.Load(); w != nil {
 		w.Succeeded(epoch)
 	}
-	if err := s.Erase(epoch); err != nil {
+	s.report(s.Erase(epoch))
+}
+
+func (s *Sentry) report(err error) {
+	if err != nil {
 		s.c.Log.Error("could not erase every file of old secrets; change the disk that fails, and destroy it", "error", err)
 	}
 }
@@ -135,11 +155,13 @@ func (s *Sentry) Erase(sitting uint64) error {
 	defer s.lock()()
 	defer wipe.HeapSoon()
 	k := s.keeper
-	if k != nil && !s.runs {
-		wipe.Stack[wipe.Medium](func() {
-			k.participant.Forget(sitting)
-			k.show()
-		})
+	switch {
+	case k != nil && !s.runs:
+		k.inMemory(func() { k.participant.Forget(sitting) })
+		k.show()
+		wipe.HeapSoon()
+	case k != nil && !k.Volatile && s.ward.Load() != nil:
+		return nil // the Keeper has been told. To wait for a disk that hangs would leave later epochs unwatched.
 	}
 	var err error
 	if k != nil {

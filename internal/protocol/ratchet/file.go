@@ -83,6 +83,12 @@ func (f *File) Follow(ledger digest.Hash, e *Entry) (v Verdict, changed bool) {
 	return Behind, false
 }
 
+// Supersede is Follow for a file whose size must not change, once the ledger has taken its pending rekey.
+// The old key is overwritten with the new. The note stays until the next Follow.
+func (f *File) Supersede(ledger digest.Hash) {
+	*f.Key, f.Position, f.Note = *f.Pending.Key, f.Pending.Note.Position, f.Pending.Note.Hash(ledger)
+}
+
 // Rekey makes the next key and its note. The file must be Current, with nothing pending,
 // and must be saved before the note is sent.
 func (f *File) Rekey(ledger digest.Hash, draws uint64, payload []byte, rand io.Reader) {

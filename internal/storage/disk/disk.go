@@ -128,10 +128,14 @@ func Target(fsys FS, path string) (string, error) {
 // step, a copy-on-write file system or a flash drive may keep them in free space.
 // If path is a symbolic link, the file that it leads to is replaced.
 func Replace(fsys FS, path string, data []byte) error {
-	buf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data))
-	buf = append(buf, data...)
+	buf := WithChecksum(data)
 	defer clear(buf)
 	return ReplaceRaw(fsys, path, buf)
+}
+
+// WithChecksum returns a copy of data, as Replace writes it.
+func WithChecksum(data []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data)), data...)
 }
 
 // ReplaceRaw is Replace for contents that check themselves. It may change data.

@@ -16,7 +16,7 @@ const tag = "Signature: 8a477f597d28d172789f06886806bc55\n" +
 	"# A sealed node's secrets lie here. Never back them up. This is no cache, so do not delete it either.\n"
 
 // MarkAgainstBackups asks backup programs to pass over a node's secrets, as far as the file system allows.
-// The key's folder is tagged only while it holds nothing but the node's keys, since other files there may need a backup.
+// The key's folder is tagged only while it holds nothing but the node's keys and its data folder, since other files there may need a backup.
 func MarkAgainstBackups(dir, keyFile, foundingKey string) {
 	writeTag(dir)
 	markNoDump(dir)
@@ -24,6 +24,9 @@ func MarkAgainstBackups(dir, keyFile, foundingKey string) {
 	entries, err := os.ReadDir(keys)
 	isOther := func(e os.DirEntry) bool {
 		name := e.Name()
+		if sameFile(filepath.Join(keys, name), dir) {
+			return false
+		}
 		return !strings.HasPrefix(name+".", filepath.Base(keyFile)+".") && !slices.Contains([]string{filepath.Base(foundingKey), TagName, "lost+found"}, name)
 	}
 	if err == nil && !slices.ContainsFunc(entries, isOther) {
@@ -53,8 +56,8 @@ func (f file) mark() {
 	}
 }
 
-// replace durably sets the file's contents.
+// replace durably sets the file's contents, which have their checksum.
 func (f file) replace(data []byte) error {
 	defer f.mark()
-	return disk.Replace(f.fs, f.path, data)
+	return disk.ReplaceRaw(f.fs, f.path, data)
 }

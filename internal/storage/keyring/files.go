@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
@@ -36,6 +38,15 @@ type Place struct {
 // On returns the Place of a node whose files are all on one file system.
 func On(fsys disk.FS, dir, keyFile string) Place {
 	return Place{FS: fsys, Dir: dir, KeyFS: fsys, KeyFile: keyFile}
+}
+
+// KeySide is the place of the key's folder among the Sides.
+const KeySide = 1
+
+// Sides returns the place twice: with only its data folder, and with only its key's. The other folder is then empty.
+func (p Place) Sides() [2]Place {
+	empty := vfs.NewMem()
+	return [2]Place{{p.FS, p.Dir, empty, "/key"}, {empty, "/", p.KeyFS, p.KeyFile}}
 }
 
 func nameOf(epoch uint64) string {

@@ -49,18 +49,52 @@ func SaveKeyFile(fsys disk.FS, path string, content []byte) error {
 	return disk.ReplaceRaw(fsys, path, data)
 }
 
+// SupersedeKey durably applies [ratchet.File.Supersede] to a key file, and needs no room. It writes
+// one copy at a time, so a crash leaves a good one. It leaves a file alone that has only one.
+func SupersedeKey(fsys disk.FS, path string, ledger digest.Hash) error {
+	f, _, good, err := readKeyFile(fsys, path)
+	if err != nil {
+		return err
+	}
+	defer f.Erase()
+	if good < 2 || f.Key == nil || f.Pending == nil {
+		return nil
+	}
+	f.Supersede(ledger)
+	content := f.Marshal()
+	defer clear(content)
+	data := twice(content)
+	defer clear(data)
+	file, err := fsys.OpenReadWrite(path, disk.Category)
+	if err != nil {
+		return err
+	}
+	for at, half := 0, len(data)/2; at < len(data) && err == nil; at += half {
+		if _, err = file.WriteAt(data[at:at+half], int64(at)); err == nil {
+			err = file.Sync()
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
 // ReadKeyFile returns what a key file holds, and whether both its copies are good. If neither
 // is, the error wraps disk.ErrCorrupt.
 func ReadKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, err error) {
+	f, whole, _, err = readKeyFile(fsys, path)
+	return f, whole, err
+}
+
+// readKeyFile also counts the good copies, which may differ.
+func readKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, good int, err error) {
 	file, err := fsys.Open(path)
 	if err != nil {
-		return nil, false, err
+		return nil, false, 0, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(file)
 	defer clear(data)
 	if err != nil {
-		return nil, false, fmt.Errorf("reading %s: %w", path, err)
+		return nil, false, 0, fmt.Errorf("reading %s: %w", path, err)
 	}
 	first, second := data[:len(data)/2], data[len(data)/2:]
 	for _, half := range [][]byte{first, second} {
@@ -68,15 +102,22 @@ func ReadKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, err er
 			break
 		}
 		content, checksum := half[:len(half)-checksumSize], half[len(half)-checksumSize:]
-		sum, f := digest.Sum(digest.KeyFile, content), new(ratchet.File)
-		if bytes.Equal(checksum, sum[:checksumSize]) && wire.Unmarshal(content, f) == nil {
-			return f, bytes.Equal(first, second), nil
+		sum, found := digest.Sum(digest.KeyFile, content), new(ratchet.File)
+		if bytes.Equal(checksum, sum[:checksumSize]) && wire.Unmarshal(content, found) == nil {
+			if good++; f == nil {
+				f = found
+			} else {
+				found.Erase()
+			}
 		}
 	}
-	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
-		return nil, false, fmt.Errorf("%s: %w", path, disk.ErrBlank)
+	if f != nil {
+		return f, bytes.Equal(first, second), good, nil
 	}
-	return nil, false, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
+	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
+		return nil, false, 0, fmt.Errorf("%s: %w", path, disk.ErrBlank)
+	}
+	return nil, false, 0, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
 }
 
 // Gone reports whether an error of ReadKeyFile says that the key is lost. Any other may pass.

@@ -7,14 +7,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -26,20 +24,24 @@ type Ring struct {
 	// Unerased is told of a file that the disk will not overwrite, just before that is removed as it is.
 	// If it is nil, the file stays and the erasure fails. Set it before the first call.
 	Unerased func(path string, err error)
+	// Away, if set, reports whether the volume of one of the [Place.Sides] is not mounted. No secret is written there.
+	Away func(side int) bool
 
-	place Place
-	first atomic.Uint64 // the epochs before it are retired
+	place  Place
+	memory memory
 
 	saving sync.Mutex
-	held   map[uint64][]byte // what each epoch's files should contain
-	lost   map[uint64]bool   // epochs whose files are both damaged, and are left alone
-	stale  map[string]bool   // paths that Load found to differ from their good twin
-	former map[uint64]bool   // epochs for which Load found a former twin
+	lost   map[uint64]bool // epochs whose files are both damaged, and are left alone
+	stale  map[string]bool // paths that Load found to differ from their good twin
+	former map[uint64]bool // epochs for which Load found a former twin
 }
 
 // New returns the keyring in a place.
 func New(place Place) *Ring {
-	return &Ring{place: place, held: map[uint64][]byte{}, lost: map[uint64]bool{}, stale: map[string]bool{}, former: map[uint64]bool{}}
+	return &Ring{
+		place: place, memory: memory{held: map[uint64][]byte{}, lent: map[*[]byte]uint64{}},
+		lost: map[uint64]bool{}, stale: map[string]bool{}, former: map[uint64]bool{},
+	}
 }
 
 // Load returns what was last saved, for the caller to clear, or nil. It leaves a file
@@ -65,7 +67,7 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 	for _, p := range pairs {
 		switch {
 		case p.part != nil:
-			r.held[p.epoch] = p.part.Marshal()
+			r.memory.hold(p.epoch, p.part)
 			r.former[p.epoch] = p.former
 			for _, f := range p.bad {
 				r.stale[f.path] = true
@@ -84,14 +86,7 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 }
 
 // Close erases the Ring's copies from memory, and leaves the files as they are.
-func (r *Ring) Close() {
-	r.saving.Lock()
-	defer r.saving.Unlock()
-	for _, data := range r.held {
-		clear(data)
-	}
-	clear(r.held)
-}
+func (r *Ring) Close() { r.memory.erase(func(uint64) bool { return true }) }
 
 // Peek is Load for onlookers. It changes nothing, and leaves out what it cannot read.
 func (r *Ring) Peek() []byte {
@@ -102,8 +97,10 @@ func (r *Ring) Peek() []byte {
 }
 
 // PeekUnmixed is Peek, but returns nil if the files are not all one node's, or not all of this version.
-func (r *Ring) PeekUnmixed() []byte {
-	pairs, err := r.readAll(0)
+// It leaves the epochs before first unread, so that what could not be erased does not return to memory.
+func (r *Ring) PeekUnmixed(first uint64) []byte {
+	epochs, _ := r.place.epochs()
+	pairs, err := r.readEach(slices.DeleteFunc(epochs, func(epoch uint64) bool { return epoch < first }), first)
 	parts := partsOf(pairs)
 	defer erase(parts)
 	if errors.Is(err, code.BadConfig) || errors.Is(err, code.Malformed) {
@@ -135,7 +132,11 @@ func partsOf(pairs []pair) map[uint64]*handover.Saved {
 // an epoch before first is none.
 func (r *Ring) readAll(first uint64) ([]pair, error) {
 	epochs, err := r.place.epochs()
-	var pairs []pair
+	pairs, failure := r.readEach(epochs, first)
+	return pairs, errors.Join(err, failure)
+}
+
+func (r *Ring) readEach(epochs []uint64, first uint64) (pairs []pair, err error) {
 	var owner *handover.Saved
 	for _, epoch := range epochs {
 		p, failure := r.read(epoch)
@@ -208,12 +209,10 @@ func (r *Ring) read(epoch uint64) (pair, error) {
 // missing or unreadable. It returns their names. A read can take seconds on a slow disk, so Mend
 // holds no lock meanwhile, and begins none for an epoch that has retired.
 func (r *Ring) Mend() (mended []string, err error) {
-	r.saving.Lock()
-	epochs := slices.Sorted(maps.Keys(r.held))
-	r.saving.Unlock()
+	epochs := r.memory.epochs()
 	for _, epoch := range epochs {
-		for _, f := range r.place.pairOf(epoch) {
-			if epoch < r.first.Load() {
+		for _, f := range r.writable(epoch) {
+			if !r.memory.holds(epoch) {
 				continue
 			}
 			intact := disk.Verify(f.fs, f.path) == nil
@@ -248,10 +247,10 @@ func (r *Ring) dropFormerTwin(epoch uint64) error {
 func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if intact && !r.stale[f.path] || epoch < r.first.Load() || r.held[epoch] == nil {
+	if intact && !r.stale[f.path] || !r.memory.holds(epoch) {
 		return false, nil
 	}
-	if err := f.replace(r.held[epoch]); err != nil {
+	if err := r.memory.writeTo(f, epoch); err != nil {
 		return false, err
 	}
 	delete(r.stale, f.path)
@@ -259,41 +258,55 @@ func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err 
 }
 
 // Save durably replaces what the keyring holds, but never brings back a retired epoch.
-func (r *Ring) Save(saved []byte) error {
-	r.saving.Lock()
-	defer r.saving.Unlock()
+func (r *Ring) Save(saved []byte) error { return r.Take(saved)() }
+
+// Take is the part of Save that needs no disk, after which the caller can clear saved.
+// It returns the rest, which must be done before the next Take or Mend.
+func (r *Ring) Take(saved []byte) (finish func() error) {
 	parts, err := split(saved)
 	if err != nil {
-		return err
+		return func() error { return err }
 	}
 	defer erase(parts)
-	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
-		return err
-	}
-	for _, epoch := range slices.Sorted(maps.Keys(parts)) {
-		if epoch < r.first.Load() || unchanged(parts[epoch], r.held[epoch]) {
-			continue
-		}
-		// A node makes new secrets only for an epoch that has not begun. So if this
-		// overwrites damaged files, those held no share.
-		delete(r.lost, epoch)
-		clear(r.held[epoch])
-		r.held[epoch] = parts[epoch].Marshal()
-		if err := r.write(epoch); err != nil {
+	epochs := slices.Sorted(maps.Keys(parts))
+	changed := slices.DeleteFunc(slices.Clone(epochs), func(epoch uint64) bool { return !r.memory.hold(epoch, parts[epoch]) })
+	return func() error {
+		r.saving.Lock()
+		defer r.saving.Unlock()
+		if err := r.remove(func(epoch uint64) bool { return !slices.Contains(epochs, epoch) && !r.lost[epoch] }); err != nil {
 			return err
 		}
+		for _, epoch := range changed {
+			// A node makes new secrets only for an epoch that has not begun. So if this
+			// overwrites damaged files, those held no share.
+			delete(r.lost, epoch)
+			if err := r.write(epoch); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	return nil
+}
+
+// writable returns those of an epoch's two files whose volumes are there.
+func (r *Ring) writable(epoch uint64) (files []file) {
+	for side, f := range r.place.pairOf(epoch) {
+		if epoch == noEpoch || r.Away == nil || !r.Away(side) {
+			files = append(files, f)
+		}
+	}
+	return files
 }
 
 // write replaces an epoch's files at the same time, so that a twin adds little to a handover.
 func (r *Ring) write(epoch uint64) error {
+	files := r.writable(epoch)
+	if len(files) == 0 {
+		return code.BadConfig.Errorf("neither the volume of %s nor that of %s is mounted; mount them, and start again", r.place.Dir, r.place.KeyFile)
+	}
 	var writes errgroup.Group
-	for _, f := range r.place.pairOf(epoch) {
-		writes.Go(func() (err error) {
-			wipe.Stack[wipe.Shallow](func() { err = f.replace(r.held[epoch]) })
-			return err
-		})
+	for _, f := range files {
+		writes.Go(func() error { return r.memory.writeTo(f, epoch) })
 	}
 	if err := writes.Wait(); err != nil {
 		return err
@@ -304,9 +317,7 @@ func (r *Ring) write(epoch uint64) error {
 // Retire durably erases the epochs before first, damaged or not. Their bytes are
 // overwritten before it waits for any sync, for a Save, or for a read by Mend.
 func (r *Ring) Retire(first uint64) error {
-	for was := r.first.Load(); was < first && !r.first.CompareAndSwap(was, first); {
-		was = r.first.Load()
-	}
+	r.memory.retire(first)
 	retired := func(epoch uint64) bool { return epoch < first }
 	for !r.saving.TryLock() {
 		// More than once, since that Save may yet write a draft.
@@ -328,13 +339,8 @@ func (r *Ring) Drop(epoch uint64) error {
 
 // remove erases some epochs' files. The caller holds r.saving.
 func (r *Ring) remove(doomed func(epoch uint64) bool) error {
+	r.memory.erase(doomed)
 	files, err := r.blank(doomed)
-	for epoch, data := range r.held {
-		if doomed(epoch) {
-			clear(data)
-			delete(r.held, epoch)
-		}
-	}
 	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
 	for _, f := range files {
 		err = errors.Join(err, r.shred(f))
@@ -363,14 +369,27 @@ func notOverwritten(err error) bool { return errors.Is(err, disk.ErrNotErased) |
 
 // blank overwrites some epochs' files with no sync, and all at once, so that none waits for another.
 // It leaves it to shred to deal with a file that the disk will not overwrite.
-func (r *Ring) blank(doomed func(epoch uint64) bool) (files []file, err error) {
-	epochs, err := r.place.epochs()
+func (r *Ring) blank(doomed func(epoch uint64) bool) ([]file, error) {
+	var files [2][]file
+	var sides errgroup.Group
+	for i, side := range r.place.Sides() { // even a listing of one may hang
+		sides.Go(func() (err error) {
+			files[i], err = side.blank(doomed)
+			return err
+		})
+	}
+	err := sides.Wait()
+	return slices.Concat(files[:]...), err
+}
+
+func (p Place) blank(doomed func(epoch uint64) bool) (files []file, err error) {
+	epochs, err := p.epochs()
 	var writes errgroup.Group
 	for _, epoch := range epochs {
 		if !doomed(epoch) {
 			continue
 		}
-		for _, f := range r.place.copiesOf(epoch) {
+		for _, f := range p.copiesOf(epoch) {
 			// The draft comes first, or a rename could slip between the two.
 			files = append(files, f.draft(), f)
 			writes.Go(func() error { return errors.Join(f.draft().blank(), f.blank()) })

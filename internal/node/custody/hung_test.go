@@ -1,0 +1,100 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+)
+
+// A hanging volume does not even list a folder, once it hangs.
+type hanging struct {
+	disk.FS
+	hangs *atomic.Bool
+	free  chan struct{}
+}
+
+func (h hanging) List(dir string) ([]string, error) {
+	if h.hangs.Load() {
+		<-h.free
+	}
+	return h.FS.List(dir)
+}
+
+// A stuckHost hangs on that volume after a step.
+type stuckHost struct {
+	bystander
+	volume  hanging
+	state   *ledger.State
+	sitting atomic.Uint64
+	changed atomic.Value
+}
+
+func (h *stuckHost) State() *ledger.State                            { return h.state }
+func (h *stuckHost) Sitting() uint64                                 { return h.sitting.Load() }
+func (h *stuckHost) Changed() <-chan struct{}                        { return h.changed.Load().(chan struct{}) }
+func (h *stuckHost) Readiness() (bool, bool)                         { return false, false }
+func (h *stuckHost) Crammed(uint64) bool                             { return false }
+func (h *stuckHost) WaitingRekeys(*ledger.State) map[int]digest.Hash { return nil }
+
+func (h *stuckHost) Stepped() error {
+	_, err := h.volume.List("/keys")
+	return err
+}
+
+func TestAVolumeThatHangsKeepsNoSecretInMemoryOrOnTheOther(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	bubble.Test(t, func(t *testing.T) {
+		mem, id := disktest.NewMem(), sign.NewKey().Public()
+		host := &stuckHost{volume: hanging{mem, new(atomic.Bool), make(chan struct{})}, state: l.State}
+		host.changed.Store(make(chan struct{}))
+		saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: id, Secrets: []*handover.Secrets{{Epoch: 1, Seated: true}, {Epoch: 2, Seated: true}}}
+		if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), ringOn(mem).Save(saved.Marshal())); err != nil {
+			t.Fatal(err)
+		}
+		files := Files{FS: mem, Dir: "/data", KeyFS: host.volume, Key: "/keys/key"}
+		k, err := Open(Config{Genesis: l.Genesis, ID: id, Files: files, Network: host, Log: slog.New(slog.DiscardHandler)}, l.State)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		defer close(host.volume.free)
+		host.volume.hangs.Store(true)
+		running.Go(func() { _ = k.Run(ctx, host) })
+
+		var seen atomic.Uint64
+		running.Go(func() {
+			held, _ := k.Sentry.oldest()
+			seen.Store(held.epoch)
+		})
+		if time.Sleep(2 * time.Second); seen.Load() != 1 {
+			t.Error("the sentry does not find the secrets on the sound volume")
+		}
+		host.sitting.Store(2)
+		close(host.changed.Swap(make(chan struct{})).(chan struct{}))
+		time.Sleep(5 * time.Second)
+		k.inMemory(func() {
+			if k.participant.Holds(1, 0) || !k.participant.Holds(2, 0) {
+				t.Error("its memory has the closed epoch, or lacks the sitting one")
+			}
+		})
+		if !errors.Is(disk.Verify(mem, "/data/secrets-1"), disk.ErrBlank) || disk.Verify(mem, "/data/secrets-2") != nil {
+			t.Error("the sound volume has the closed epoch, or lacks the sitting one")
+		}
+	})
+}

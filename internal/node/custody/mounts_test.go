@@ -1,0 +1,55 @@
+package custody
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
+)
+
+// One of the two folders is empty at a start. The other's note says that it was a mount point, or that it was none.
+func TestNoSecretIsWrittenToABareMountPoint(t *testing.T) {
+	for empty := range 2 {
+		for _, wasMounted := range []bool{true, false} {
+			folders := [2]string{t.TempDir(), t.TempDir()}
+			files := Files{FS: disk.OS, Dir: folders[0], KeyFS: disk.OS, Key: filepath.Join(folders[1], "key")}
+			copies := [2]string{filepath.Join(files.Dir, "secrets-4"), keyring.TwinPath(files.Key, 4)}
+			notes := [2]string{filepath.Join(files.Dir, MountsName), files.Key + "." + MountsName}
+			note := []string{folders[0], "", folders[1], ""}
+			if wasMounted {
+				note[2*empty+1] = folders[empty]
+			}
+			saved := handover.Saved{Secrets: []*handover.Secrets{{Epoch: 4}}}
+			if err := errors.Join(keyring.New(files.place()).Save(saved.Marshal()), os.Remove(copies[empty]),
+				disk.Replace(disk.OS, notes[1-empty], []byte(strings.Join(note, "\x00")))); err != nil {
+				t.Fatal(err)
+			}
+			for start := range uint64(2) {
+				k := newKeeper(Config{Files: files, Log: slog.New(slog.DiscardHandler)})
+				_, _, loading := k.ring.Load(4)
+				k.watchMounts()
+				_, mending := k.ring.Mend()
+				saved.Secrets[0].Attempt = start + 1
+				if err := errors.Join(loading, mending, k.ring.Save(saved.Marshal()), disk.Verify(disk.OS, copies[1-empty])); err != nil {
+					t.Fatal(err)
+				}
+				if _, err := os.Stat(copies[empty]); (err == nil) == wasMounted {
+					t.Errorf("folder %d, a mount point: %v; after start %d its copy gives %v", empty, wasMounted, start, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAFoldersMountPointIsFound(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink("/dev", link); err != nil || mountOf(link) != "/dev" || mountOf("/") != "" {
+		t.Errorf("it finds %q and %q (%v)", mountOf(link), mountOf("/"), err)
+	}
+}

@@ -1,0 +1,85 @@
+package keyring
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewater.example/sealed/internal/base/wipe"
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/storage/disk"
+)
+
+// memory has all of a Ring's copies of secrets. Its lock is never held across
+// a call to a disk, so one that hangs cannot keep a retired epoch in memory.
+type memory struct {
+	mu    sync.Mutex
+	first uint64             // the epochs before it are retired
+	held  map[uint64][]byte  // what each epoch's files should contain
+	lent  map[*[]byte]uint64 // the copies that are being written, with their epochs
+}
+
+// hold keeps an epoch's part, unless that is retired. It reports whether its files must change.
+func (m *memory) hold(epoch uint64, part *handover.Saved) (changed bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if epoch < m.first || unchanged(part, m.held[epoch]) {
+		return false
+	}
+	clear(m.held[epoch])
+	m.held[epoch] = part.Marshal()
+	return true
+}
+
+// epochs returns those that are held, in rising order.
+func (m *memory) epochs() []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Sorted(maps.Keys(m.held))
+}
+
+func (m *memory) holds(epoch uint64) bool { return slices.Contains(m.epochs(), epoch) }
+
+// writeTo replaces one of an epoch's files, unless the epoch has gone.
+func (m *memory) writeTo(f file, epoch uint64) error {
+	var data []byte
+	m.mu.Lock()
+	if held := m.held[epoch]; held != nil {
+		wipe.Stack[wipe.Shallow](func() { data = disk.WithChecksum(held) })
+		m.lent[&data] = epoch
+	}
+	m.mu.Unlock()
+	if data == nil {
+		return nil
+	}
+	err := f.replace(data)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(data)
+	delete(m.lent, &data)
+	return err
+}
+
+// retire erases the epochs before first for good. A write that this spoils leaves a file that is about to be shredded.
+func (m *memory) retire(first uint64) {
+	m.mu.Lock()
+	m.first = max(m.first, first)
+	m.mu.Unlock()
+	m.erase(func(epoch uint64) bool { return epoch < first })
+}
+
+func (m *memory) erase(doomed func(epoch uint64) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for epoch, data := range m.held {
+		if doomed(epoch) {
+			clear(data)
+			delete(m.held, epoch)
+		}
+	}
+	for data, epoch := range m.lent {
+		if doomed(epoch) {
+			wipe.Busy(*data)
+		}
+	}
+}
