@@ -1,31 +1,65 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
-// hungAfter is how long a write or a sync may take before the node counts itself out. A disk that hangs gives no error.
-const hungAfter = 10 * time.Second
+const (
+	// hungAfter is how long a write or a sync may take before the node counts itself out. A disk that hangs gives no error.
+	hungAfter = 10 * time.Second
+	// slowWriteMemory is how long a slow write is remembered. On a disk that stalls, many between the slow ones are quick.
+	slowWriteMemory = 10 * time.Second
+)
 
 // writes are those under way on which saving depends.
 type writes struct {
 	open sync.Map // the *time.Time at which each began
+
+	mu      sync.Mutex
+	slowest time.Duration
+	endedAt time.Time // when that one did
 }
 
 // begin notes a write until the function that it returns is called.
 func (w *writes) begin() (end func()) {
 	began := new(time.Now())
 	w.open.Store(began, nil)
-	return func() { w.open.Delete(began) }
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.open.Delete(began)
+		if now := time.Now(); now.Sub(*began) > w.remembered(now) {
+			w.slowest, w.endedAt = now.Sub(*began), now
+		}
+	}
+}
+
+// remembered returns what the slowest recent write took, fading to nothing. The caller holds w.mu.
+func (w *writes) remembered(now time.Time) time.Duration {
+	left := max(1-now.Sub(w.endedAt).Seconds()/slowWriteMemory.Seconds(), 0)
+	return time.Duration(left * float64(w.slowest))
+}
+
+// oldest returns how long the first of the open writes has lasted.
+func (w *writes) oldest() (age time.Duration) {
+	for began := range w.open.Range {
+		age = max(age, time.Since(*began.(*time.Time)))
+	}
+	return age
 }
 
 // hung reports whether one has lasted too long.
-func (w *writes) hung() bool {
-	for began := range w.open.Range {
-		if time.Since(*began.(*time.Time)) > hungAfter {
-			return true
-		}
-	}
-	return false
+func (w *writes) hung() bool { return w.oldest() > hungAfter }
+
+// serveSlowest answers remote.SlowestWrite.
+func (w *writes) serveSlowest(context.Context, peer.Caller, []byte) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return wire.Marshal(new(remote.Milliseconds(max(w.oldest(), w.remembered(time.Now())).Milliseconds()))), nil
 }

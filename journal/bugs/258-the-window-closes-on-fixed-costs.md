@@ -1,6 +1,6 @@
 # 258. The window closes on dealers that are slow at any load
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** `siege` on [one crowded disk](../workloads-on-one-disk.md), where trades were still unsaved 30 s after the load.
 
@@ -34,8 +34,8 @@ The last row is the best here, but such a floor [made narrow links collapse](../
 
 CPU bound those runs, and larger batches were slower. The patch was not tried on a slow disk, where it should gain most, nor in the scenes of `make test-collapse`. A cure probably needs dealers to say how much of an ack's time went to syncs.
 
-[On a disk that stalls](../unsteady-tests.md#siege), even a window that never closes saved no more. So the window is not the whole cause.
+**Fix, for disks.** [Dealers now say how long their writes take](../slow-disks.md), and the gateway does not count that as a queue. Delays of links or CPU still close the window.
 
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 
-**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `make test-stalling-disk` shows it on real processes.
+**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `TestTradesWaitForSlowDisks` and, in `make test-slow-disks`, `TestASiegeOnSlowDisksLeavesNoBacklog` fail without the fix.

@@ -21,3 +21,27 @@ func TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySlowWritesEarnAnAllowanceAndOnlyUntilBatchesAreFull(t *testing.T) {
+	for _, c := range []struct {
+		rate               int
+		write, least, most time.Duration
+	}{
+		{200, promptWrite, 0, 0},
+		{200, time.Second, 3 * time.Second, 4 * time.Second},
+		{200, time.Hour, 4 * time.Second, maxDiskAllowance},
+		{5000, time.Hour, 0, time.Second},
+	} {
+		m := newModel(10_000, 100*time.Millisecond)
+		m.run(c.rate, 10*time.Second)
+		if got := m.window.DiskAllowance(c.write); got < c.least || got > c.most {
+			t.Errorf("%+v: the allowance is %v", c, got)
+		}
+		for range 40 * time.Second / Tick {
+			m.window.DiskAllowance(0)
+		}
+		if got := m.window.DiskAllowance(0); got != 0 {
+			t.Errorf("%+v: %v is left once writes are quick", c, got)
+		}
+	}
+}

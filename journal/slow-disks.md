@@ -1,0 +1,29 @@
+# Admitting trades while the dealers' disks stall
+
+**The problem.** [`siege` on a disk that stalls](unsteady-tests.md#siege) left a fifth of its trades unsaved, at 200 a second ([bug 258](bugs/258-the-window-closes-on-fixed-costs.md)).
+
+**What a log of each batch showed.** With the window held open, a batch of 10 trades took 5 s to its acks, and one of 1,023 took 9 s. It had waited up to 5 s for the two batches ahead of it.
+A dealer took 2 to 10 s to write a lock. Few rounds were lost, so the engine's waits are not the cause. The delay hardly depends on the load, and the window's target ends at 4 s. So the window closed, batches shrank, and the rate fell with them.
+The pipeline also shed whatever had queued for 3 s. Each refusal halves a member's own window, which then takes a round trip of 10 s to double.
+
+**A wrong guess.** One earlier run with an open window had saved no more, and the design below was dropped for that. Runs on this disk differ a great deal. Of two with 4,096 places and 12 s in the queue, one saved every trade and the other 22,132 of 23,105.
+
+| Option | Why or why not |
+|---|---|
+| A floor under the window | It [makes narrow links collapse](collapse.md). |
+| [A target that grows with slow blocks](prototypes/target-for-slow-dealers.patch) | Blocks are slow in every overload of CPU too, where larger batches were slower. |
+| A minute for each attempt of the SDK, in place of 15 s | With the open window it saved all, in one run. But a liar could then hold a call four times as long. |
+| **Dealers say how long their writes take** | Chosen. Nothing changes while writes take under 0.25 s, so the other overloads meet the same window as before. |
+
+**The design.** Once a trade has waited half a second, the gateway asks each dealer for its slowest recent write, twice a second at most. It takes the slowest of the quickest quorum within reach, which liars cannot raise.
+Four times the excess is taken off each trade's age, and added to the wait in the queue. That ends at 8 s, or at the time in which the dealers answer 4,096 places, since full batches cannot grow. An older dealer refuses the question, and counts as quick.
+
+| | Before | After |
+|---|---|---|
+| In simulated time, two runs each: median wait | 87 and 88 s | 10 and 10 s |
+| The longest spell with no receipt | 18 and 19 s | 6 and 7 s |
+| The backlog drained in | 356 and 394 s | 11 and 11 s |
+
+**Cost.** If the disks are truly overloaded at a low rate, trades wait up to 8 s longer before any is refused, and some attempts outlast the SDK's 15 s and are sent again.
+
+**What is left.** A block still takes three syncs in a row, so on the real disk there are spells of 10 to 15 s with no receipt.
