@@ -118,7 +118,7 @@ func Start(cfg Config) (*Engine, error) {
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
 		Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
-		Random: random.New(), Needs: cfg.Memory.recall(cfg.Chain.Epoch),
+		Random: random.New(), Needs: cfg.Memory.recall(cfg.Chain.Epoch), Serial: uint64(time.Now().UnixNano()),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))
 	e.noteLock(record)

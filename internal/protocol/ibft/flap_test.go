@@ -12,6 +12,7 @@ type flap string
 const (
 	butItsTurn flap = "but for its own turn"
 	toOne      flap = "to one dealer, but for its own turn"
+	toHalf     flap = "to every other dealer"
 	byLaps     flap = "for three laps, and then not for one"
 	atRandom   flap = "at random"
 )
@@ -25,6 +26,8 @@ func (p *node) flapped(seat int) bool {
 		return !leads
 	case toOne:
 		return !leads && p.seat == p.laggard
+	case toHalf:
+		return p.rank(p.seat)%2 == 0
 	case byLaps:
 		return p.m.turn(p.m.r)/uint64(p.Seats)%4 != 3
 	}

@@ -30,6 +30,8 @@ func (k Keys) bytes(s Statement) []byte {
 		return k.Chain.ProposalBytes(s.Height, s.Round, s.Mark-1, s.Block)
 	case s.Kind == Prepare && s.Mark != 0:
 		label = digest.DoubtingPrepare
+	case s.Kind == vouch:
+		label = digest.RelayedMessage
 	case s.Kind != Report:
 		return k.Chain.VoteBytes(seal.Kind(s.Kind), s.Height, s.Round, s.Block)
 	}

@@ -39,7 +39,7 @@ func Parse(data []byte) *Message {
 }
 
 // Name says what a message holds: "status", "proposal", "prepare", "commit", "report",
-// "prepares", "seal", "request" or "block". With no payload it is "junk".
+// "prepares", "seal", "request", "block" or "relayed". With no payload it is "junk".
 func (m *Message) Name() string {
 	switch p := m.Payload.(type) {
 	case nil:
@@ -49,10 +49,10 @@ func (m *Message) Name() string {
 	case *Votes:
 		return [kinds]string{Prepare: "prepares", Commit: "seal"}[p.Kind]
 	}
-	return [...]string{statusTag: "status", proposalTag: "proposal", requestTag: "request", blockTag: "block"}[m.Payload.tag()]
+	return [...]string{statusTag: "status", proposalTag: "proposal", requestTag: "request", blockTag: "block", relayedTag: "relayed"}[m.Payload.tag()]
 }
 
-// A Payload is a *Status, *Proposal, *Vote, *Votes, *Request or *Block.
+// A Payload is a *Status, *Proposal, *Vote, *Votes, *Request, *Block or *Relayed.
 type Payload interface {
 	wire.Value
 	tag() uint8
@@ -65,6 +65,7 @@ const (
 	quorumTag
 	requestTag
 	blockTag
+	relayedTag
 )
 
 func (*Status) tag() uint8   { return statusTag }
@@ -73,6 +74,7 @@ func (*Vote) tag() uint8     { return voteTag }
 func (*Votes) tag() uint8    { return quorumTag }
 func (*Request) tag() uint8  { return requestTag }
 func (*Block) tag() uint8    { return blockTag }
+func (*Relayed) tag() uint8  { return relayedTag }
 
 func newPayload(tag uint8) Payload {
 	switch tag {
@@ -88,6 +90,8 @@ func newPayload(tag uint8) Payload {
 		return new(Request)
 	case blockTag:
 		return new(Block)
+	case relayedTag:
+		return new(Relayed)
 	}
 	return nil
 }
@@ -96,20 +100,24 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Version(2)
 	c.U64(&m.Epoch)
 	c.U64(&m.Height)
+	codePayload(c, &m.Payload, relayedTag)
+}
+
+func codePayload(c *wire.Codec, p *Payload, lastTag uint8) {
 	var tag uint8
 	if !c.Decoding() {
-		tag = m.Payload.tag()
+		tag = (*p).tag()
 	}
 	c.U8(&tag)
 	if c.Decoding() {
-		m.Payload = newPayload(tag)
+		*p = newPayload(tag)
 	}
-	if m.Payload == nil {
+	if *p == nil || c.Decoding() && tag > lastTag {
 		c.Fail("unknown message %d", tag)
 		return
 	}
-	m.Payload.Code(c)
-	if v, ok := m.Payload.(*Votes); ok && v.Kind == Report {
+	(*p).Code(c)
+	if v, ok := (*p).(*Votes); ok && v.Kind == Report {
 		c.Fail("reports without a proposal")
 	}
 }

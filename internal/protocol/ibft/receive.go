@@ -15,7 +15,10 @@ func (m *Machine) receive(from int, msg *Message) {
 	request, isRequest := msg.Payload.(*Request)
 	_, isStatus := msg.Payload.(*Status)
 	block, isBlock := msg.Payload.(*Block)
+	relayed, isRelayed := msg.Payload.(*Relayed)
 	switch {
+	case isRelayed:
+		m.onRelayed(from, msg, relayed)
 	case msg.Height > m.h:
 		m.keepEarly(from, msg)
 		m.follow(from, msg.Height)

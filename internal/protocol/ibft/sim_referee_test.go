@@ -28,6 +28,10 @@ func (p *node) Sign(st Statement) (signature sign.Signature) {
 	if p.liars.Has(p.seat) {
 		return signature
 	}
+	if st.Kind == vouch {
+		p.signed[st] |= only(p.seat)
+		return signature
+	}
 	at, position := place{st.Height, st.Round}, Statement{Kind: st.Kind, Height: st.Height, Round: st.Round}
 	repeats := p.signed[st].Has(p.seat)
 	sealed, isSealed := p.sealable[st.Height]
