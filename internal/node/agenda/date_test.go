@@ -118,3 +118,42 @@ func TestABusyLedgerDatedAheadAdvancesAtHalfSpeed(t *testing.T) {
 		t.Errorf("in %v the ledger's time advanced by %v", passed, advanced)
 	}
 }
+
+func TestADateThatLeavesOutAQuietSpellIsRefusedForARowOfLiars(t *testing.T) {
+	s, voter := ledgertest.New(t, 4).State, New(4)
+	last := time.UnixMilli(int64(s.Tip.TimeMs))
+	voter.Saw(&s.Tip, last)
+	now := last.Add(10 * time.Minute)
+	if err := voter.CheckDate(s, uint64(now.Add(-ClockSlack).UnixMilli()), now); err != nil {
+		t.Error(err)
+	}
+	for _, stalled := range []time.Duration{0, 5 * time.Second, 7 * time.Second} {
+		if err := voter.CheckDate(s, s.Tip.TimeMs, now.Add(stalled)); (err == nil) != (stalled > refuseBackdatedFor) {
+			t.Errorf("after %v: %v", stalled, err)
+		}
+	}
+	voter.Saw(&s.Tip, now) // its clock is fast, and the ledger busy
+	if err := voter.CheckDate(s, s.Tip.TimeMs, now.Add(time.Second)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The ledger is idle and dated ahead. Every half a minute, a liar seals a block with the date of the last.
+func TestALiarCannotPutOffTheDrawOfAnIdleLedger(t *testing.T) {
+	l, now := datedAhead(t)
+	s, dealer := new(*l.State), New(4)
+	due := s.Handover.Status().DueMs
+	dealer.Saw(&s.Tip, now)
+	for second := range 2*(due-s.Tip.TimeMs)/1000 + 60 {
+		now = now.Add(time.Second)
+		if second%30 == 0 {
+			dealer.Saw(&s.Tip, now)
+		} else if !dealer.Idle(s, now) {
+			s.Tip.TimeMs = dealer.date(s, now)
+			dealer.Saw(&s.Tip, now)
+		}
+	}
+	if s.Tip.TimeMs < due {
+		t.Errorf("after two rounds' time the draw is still %d s off", (due-s.Tip.TimeMs)/1000)
+	}
+}
