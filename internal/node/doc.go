@@ -154,6 +154,9 @@
 //   - evidence/. Holds: A proof against each dealer that this node saw sign twice. If it is lost: Other dealers may
 //     have one too.
 //
+//   - accusations. Holds: For each gateway that forged this seat's root, the batch that proves it. If it is lost:
+//     Pool mates accuse too.
+//
 // Beside its key file a node keeps key.mark, its watermark: the last block that it held, the decrees that it has
 // seen, and what it last signed. That is how it knows an old or empty directory.
 package node

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/remote"
@@ -76,19 +75,17 @@ func TestAGatewayThatForgesRootsIsRefusedByAll(t *testing.T) {
 // All dealers but one restart, the accusers among them. If they take the gateway's batches
 // again while that one refuses them, it must fetch its column of each, and is never ready.
 func TestDealersAgreeOnAForgingGatewayAfterRestarts(t *testing.T) {
-	knownbug.Fails(t, 262, `\d of 7 dealers take the gateway's batches`, func(t *testing.T) {
-		inMesh(t, 7, func(w *mesh) {
-			w.order(1<<5 | 1<<6)
-			time.Sleep(5 * time.Second)
-			for seat := 1; seat < 7; seat++ {
-				w.process(seat).Crash()
-				w.process(seat).Start()
-				w.await(seat, "the restart", func(s *remote.StatusReply) bool { return s.Dealing })
-			}
-			time.Sleep(90 * time.Second) // an accuser repeats itself each minute
-			if _, acks := w.order(0); acks != 0 && acks != 7 {
-				w.t.Errorf("%d of 7 dealers take the gateway's batches", acks)
-			}
-		})
+	inMesh(t, 7, func(w *mesh) {
+		w.order(1<<5 | 1<<6)
+		time.Sleep(5 * time.Second)
+		for seat := 1; seat < 7; seat++ {
+			w.process(seat).Crash()
+			w.process(seat).Start()
+			w.await(seat, "the restart", func(s *remote.StatusReply) bool { return s.Dealing })
+		}
+		time.Sleep(90 * time.Second) // an accuser repeats itself each minute
+		if _, acks := w.order(0); acks != 0 {
+			w.t.Errorf("%d of 7 dealers take the gateway's batches", acks)
+		}
 	})
 }

@@ -1,6 +1,6 @@
 # 262. A restart forgets that a gateway forged
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** [The check of daceb98](../check-of-daceb98.md), at 16 dealers with seed 1799449096, where `few-from-escrow` followed `lying-gateways`. It broke B15 and P29.
 
@@ -17,6 +17,8 @@ By the same cause, a gateway that still lies is let back in until it is convicte
 
 **What to do.** Have the authority remove the gateway, as the log and the runbook say. The check does not.
 
-**Not tried.** An accuser still stores the columns that are its proof, so it could accuse again after a restart.
+**Fix.** An accuser still stores the columns that are its proof. It now keeps its accusations in a file, and accuses again after a restart. A restarted dealer so convicts again within a minute.
 
-**Tests.** `TestDealersAgreeOnAForgingGatewayAfterRestarts` is expected to fail, and did in ten runs of ten. It shows the dealers' disagreement, and has no load.
+**Cost.** Restarting every node no longer pardons a gateway, which needs a new key, as the runbook says. If all its accusers are wiped or have dropped that batch, dealers can still disagree.
+
+**Tests.** `TestDealersAgreeOnAForgingGatewayAfterRestarts` failed in ten runs of ten without the fix. It has no load, and the promise check's two scenes were not played again.
