@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 var start = time.Unix(1e9, 0)
@@ -250,6 +252,13 @@ func TestALastingOverloadSparesMostMembers(t *testing.T) {
 	if len(m.refused) > len(m.shares)/4 || r.saved < 60*2000*95/100 {
 		t.Error("want at most a quarter of the members refused, and 95% of the capacity saved")
 	}
+	t.Run("all but the busiest", func(t *testing.T) {
+		knownbug.Fails(t, 473, `\d+ members were refused, and not under 2,000`, func(t *testing.T) {
+			if len(m.refused) >= 2000 {
+				t.Errorf("%d members were refused, and not under 2,000", len(m.refused))
+			}
+		})
+	})
 }
 
 func TestFewAreCalledBackInAnOverloadAndAllInAStall(t *testing.T) {

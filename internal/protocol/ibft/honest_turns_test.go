@@ -54,7 +54,29 @@ func TestHonestTurnsDoNotFail(t *testing.T) {
 
 func TestABusyCommitteeAdaptsOnce(t *testing.T) {
 	t.Parallel()
-	if got := holds(t, scenario{Seats: 16, Heavy: 60, For: 40 * second}, 10*second); got.Lost > 6 {
+	adaptsOnce(t, 16)
+}
+
+func TestABusyCommitteeOfSixtyFourAdaptsOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 202, `over six honest turns were lost: .*halted: false`, func(t *testing.T) { adaptsOnce(t, 64) })
+}
+
+// Votes are slow too, and every honest one is needed.
+func TestABusyCommitteeAdaptsBesideLockers(t *testing.T) {
+	t.Parallel()
+	got := holds(t, scenario{Seats: sized(22, 64), Faulty: locker, Row: 3, Noise: 150 * ms, Heavy: 20, Jitter: true, For: 20 * second}, sized(10*second, 60*second))
+	t.Run("waits", func(t *testing.T) {
+		knownbug.Fails(t, 202, `the waits doubled`, func(t *testing.T) {
+			if got.LongestWait > failedNeed {
+				t.Errorf("so many turns were lost that the waits doubled: %v", got)
+			}
+		})
+	})
+}
+
+func adaptsOnce(t *testing.T, seats int) {
+	if got := holds(t, scenario{Seats: seats, Heavy: 60, For: 40 * second}, 10*second); got.Lost > 6 {
 		t.Errorf("over six honest turns were lost: %v", got)
 	}
 }

@@ -34,6 +34,27 @@ func TestWaitsFollowASlowDealerAsSoonAsTheDeadMakeItNeeded(t *testing.T) {
 	}
 }
 
+// The liars are absent for a lap, and each comes back for its turn alone. One honest turn has timed out.
+func TestLiarsGainNoWaitByComingAndGoing(t *testing.T) {
+	const n quorum.Size = 64
+	liars := only(n.Faulty()) - 1
+	for _, outcome := range []Outcome{Sealed, TimedOut} {
+		p := newPatience(n)
+		p.Ended(Attempt{Turn: 1, Proposer: 63, Lasted: LeastWait, Absent: liars}, TimedOut)
+		if wait := p.Wait(Attempt{Turn: 1, Absent: liars}); wait != failedNeed {
+			t.Errorf("with no room for a liar, the wait after a lost turn is %v", wait)
+		}
+		for liar := range liars.Each() {
+			a := Attempt{Turn: uint64(liar), Proposer: liar, Absent: liars &^ only(liar)}
+			a.Lasted = p.Wait(a)
+			if a.Lasted > LeastWait {
+				t.Errorf("liar %d gets %v", liar, a.Lasted)
+			}
+			p.Ended(a, outcome)
+		}
+	}
+}
+
 // The liars time out and leave, and each comes back for its turn alone. Two honest turns have timed out.
 func TestOnlyTwoLiarsGainByComingAndGoing(t *testing.T) {
 	const n quorum.Size = 64
