@@ -12,17 +12,18 @@
 
 That left floods from several origins that each stay within eight links: by arithmetic, four could keep evicting strangers, and 128 handshakes. So a node now knows up to two origins for each listed node and gateway: where its address leads, and where it last proved its key from. The oldest eight handshakes of a known origin are outside the count, so no number of other addresses can end them, not even those of lying nodes. Strangers from known origins have 32 links of their own. A flood from elsewhere thus cannot put out a node that is locked out, and honest nodes that a liar steers there cannot put out an auditor.
 
+Four origins could still put out an auditor, and four of lying nodes one that is locked out. So the 32 links now bound only origins that hold over eight. A known origin that stays within eight never loses a link, and unknown ones have 1,024 together. That ends the liars' flood, and makes the other take 128 origins. Strangers can now hold 16 times as many links and open calls, besides those from known origins. What that costs a flooded node was not measured.
+
 **What remains.** Links that have standing are never touched, but a caller that has proved nothing can be told from a flood only by its address.
 
-- Four unknown origins can keep evicting strangers from other unknown ones, such as auditors and the authority's commands. Running those on a node's machine avoids that flood.
-- Four origins of lying nodes, or honest nodes that a liar steers, can keep evicting a node that is locked out.
+- 128 unknown origins can keep evicting strangers from other unknown ones, such as auditors and the authority's commands. Running those on a node's machine avoids that flood.
 - 128 origins can keep evicting the handshakes of a peer whose origin is not known. That is one that calls from another address than its listed one, or is listed by a name that this node has not dialled, until its first link since this node started.
 
 Two more rules were thought through and not built. Evicting idle links first would pass the test below, but a flood need only keep a call open. Ranking origins by how often they dial would let a few idle squatters shut out an honest caller that dials often.
 
-**Tests.** Without the fix, `TestOneHostCannotKeepOutADealer` printed `the dealer's handshake was evicted`, and `TestOneHostCannotKeepOutAnotherStranger` printed `the auditor was put out`. `TestSquattersDoNotMakeAStrangerEvictItself` guards against the first attempt. The review's two timed attacks were run again, and passed. With no origin known, `TestManyHostsCannotKeepOutADealer` printed `the handshake from 127.1.3.233/32 was evicted`, and `TestManyHostsCannotKeepOutAStrangerAtAListedAddress` and `TestListedHostsCannotKeepOutAnAuditor` printed `the auditor was put out`. `TestAPeerThatMovesAddsNoRoom` bounds what a liar gains. `TestManyHostsCannotKeepOutAStranger` shows what remains, and is expected to fail.
+**Tests.** Without the fix, `TestOneHostCannotKeepOutADealer` printed `the dealer's handshake was evicted`, and `TestOneHostCannotKeepOutAnotherStranger` printed `the auditor was put out`. `TestSquattersDoNotMakeAStrangerEvictItself` guards against the first attempt. The review's two timed attacks were run again, and passed. With no origin known, `TestManyHostsCannotKeepOutADealer` printed `the handshake from 127.1.3.233/32 was evicted`, and `TestManyHostsCannotKeepOutAStrangerAtAListedAddress` and `TestListedHostsCannotKeepOutAnAuditor` printed `the auditor was put out`. `TestAPeerThatMovesAddsNoRoom` bounds what a liar gains. `TestManyHostsCannotKeepOutAStranger` and `TestListedHostsCannotKeepOutAStrangerAtAListedAddress` fail with 32 links for all. `TestHundredsOfHostsCannotKeepOutAStranger` shows what remains, and is expected to fail.
 
-**Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one. Each lying node can hold 16 more handshakes open, and strangers can have 64 links where they had 32.
+**Cost.** Callers that share an address with a flood, as behind one NAT, give way with it. A full node counts its links by origin at each new one. Each lying node can hold 16 more handshakes open.
 
 **Attempts to break it.** An independent review took the fix out, and both tests failed again. It found two more ways to crowd a node's links, and mended them: honest nodes that shared a seed ([bug 3](03-forwarded-addresses.md)), and strangers at a starting node ([bug 99](99-links-of-a-starting-node.md)). By reading, a liar whose name resolves to an honest node has honest callers crowd it from their own addresses, so a flood needs no addresses of the liar's own.
 

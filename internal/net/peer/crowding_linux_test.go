@@ -97,8 +97,22 @@ func TestSquattersDoNotMakeAStrangerEvictItself(t *testing.T) {
 }
 
 func TestManyHostsCannotKeepOutAStranger(t *testing.T) {
+	auditBeside(t, nil, hostsInTurn(4*maxStrangers, maxStrangers))
+}
+
+// The node that is locked out calls from a listed address, and so do the liars.
+func TestListedHostsCannotKeepOutAStrangerAtAListedAddress(t *testing.T) {
+	listed := []string{"127.0.0.1:7000"}
+	for _, host := range hostsInTurn(maxStrangers, maxStrangers) {
+		listed = append(listed, addressOf(host))
+	}
+	auditBeside(t, nil, hostsInTurn(10*maxStrangers, maxStrangers), listed...)
+}
+
+func TestHundredsOfHostsCannotKeepOutAStranger(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 69, `the auditor was put out`, func(t *testing.T) {
-		auditBeside(t, nil, hostsInTurn(4*maxStrangers, maxStrangers))
+		auditBeside(t, nil, hostsInTurn(maxUnknown+maxStrangers, maxUnknown/4))
 	})
 }
 

@@ -17,20 +17,21 @@
 // connect, the dial waits 2 s more for the other, and tries it if it differs. While a peer is given up in the lane
 // of votes, the dialler closes its links to that peer in other lanes that have been unused for over 4 s, since a
 // partition can leave those in TCP's backoff. A link that nobody uses carries nothing, and is closed after 5
-// minutes. A key that is not on the ledger may call public methods only, 4 at a time, and the oldest of more than
-// 32 such links is closed. A standby that has not won a draw may send requests of up to 16 KiB. Once such standbys
+// minutes. A key that is not on the ledger may call public methods only, 4 at a time.
+// A standby that has not won a draw may send requests of up to 16 KiB. Once such standbys
 // have 4,096 calls open at a node, each link of theirs may have 4. Once they have 256 MiB unread, the oldest queues
 // are closed, but not that of a key with at most 512 KiB on one link.
 //
 // # Standing, and room for links
 //
 // Standing is judged at each request, so it ends when the key does. A link displaces only links of the same ID and
-// standing, and all strangers share one allowance. A node keeps 1,024 handshakes and 32 strangers' links. Past that
+// standing, and all strangers share one allowance. A node keeps 1,024 handshakes and as many strangers' links,
+// but only 32 from origins that have over 8. Past that
 // it closes the oldest of the IPv4 address or IPv6 /56 that has most, where up to 8 count as equally few. Each
 // listed node and gateway makes up to two such origins known: that of its listed address, and that of its last link
 // with standing. An address that is a name counts once the node has dialled it, and a restart forgets what was
 // learnt. The oldest 8 handshakes of a known origin are neither counted nor closed. Strangers from known origins
-// have 32 links apart from the others'. While it starts it can judge nobody, and keeps 1,024 links by the same
+// are counted apart, and only against the 32. While it starts it can judge nobody, and keeps 1,024 links by the same
 // rule. A link that a seed has closed is dialled again only for a new request. Blocks, committees, registries,
 // manifests and columns are fetched from whoever answers at an address, because they prove themselves. A height
 // under any key is a hint. It counts towards the quorum of a catch-up only under the seat's voting key.

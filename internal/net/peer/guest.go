@@ -22,7 +22,8 @@ import (
 // neither squatting nor redialling keeps anybody out.
 const (
 	maxHandshakes = 1024           // besides maxLinksOfKey from each known origin
-	maxStrangers  = 32             // from known origins, and as many from all others
+	maxStrangers  = 32             // from known origins with over maxLinksOfKey, and as many from other such
+	maxUnknown    = 1024           // strangers from unknown origins, in all
 	maxLinksOfKey = 2 * int(lanes) // a peer may redial before its old links are seen to be dead
 
 	maxWhileStarting = 1024 // before Admit is set, when any ID can be stated
@@ -111,12 +112,21 @@ func (l *Links) evictHandshakes() {
 }
 
 // evictStrangers keeps the strangers from known origins, such as a node that is locked out, apart from
-// the rest. It trims both kinds, since an origin may have changed its kind.
+// the rest. It trims both kinds, since an origin may have changed its kind. An origin with few links
+// loses one only to a flood from over a hundred others, and never if it is known.
 func (l *Links) evictStrangers() {
-	known := l.origins.now()
-	for _, kind := range []bool{false, true} {
-		l.evict(maxStrangers, func(o *guest) bool { return o.is(Caller{}) && known[o.origin] == kind })
+	known, held := l.origins.now(), make(map[netip.Prefix]int)
+	for _, g := range l.hosted() {
+		if g.ctx.Err() == nil && g.is(Caller{}) {
+			held[g.origin]++
+		}
 	}
+	for _, kind := range []bool{false, true} {
+		l.evict(maxStrangers, func(o *guest) bool {
+			return o.is(Caller{}) && known[o.origin] == kind && held[o.origin] > maxLinksOfKey
+		})
+	}
+	l.evict(maxUnknown, func(o *guest) bool { return o.is(Caller{}) && !known[o.origin] })
 }
 
 // evict closes all but keep links of a kind, each time the oldest of the origin that has most. Up to
