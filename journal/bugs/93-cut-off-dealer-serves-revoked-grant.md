@@ -16,9 +16,9 @@ It can also happen with no liar. An independent tester cut off f dealers and a g
 
 **Tests.** `TestACutOffDealerServesNoRevokedGrant` is expected to fail, and prints `a dealer that is cut off serves a grant whose revocation is sealed`. `TestACutOffDealerHonoursARevokedGrantUntilItHears` has the controls: f + 1 dealers serve a grant that is in force, and a dealer stops once it has the revocation. `TestARevokedKeyOpensNoTradeThatWasOrderedAfterItsRevocation` bounds the harm: the key gets only trades that it could already have read.
 
-**Cost.** None.
+**Cost.** Up to two small requests a second, from a dealer whose tip is old.
 
-**Attempts to break it.** An independent review checked the argument, which holds, and saw the test fail with its symptom and the control pass. The argument does not cover a dealer that was never restarted and is back in touch: it goes on serving the grant until it has fetched the revocation. A later review checked the argument again, and that gap too. To withhold grants once f + 1 dealers say that they are ahead would shorten it, but not close it: the thief's query can come before their word, and until then the dealer sees only 21 who say that nothing is new. That was not built.
+**Attempts to break it.** An independent review checked the argument, which holds, and saw the test fail with its symptom and the control pass. The argument does not cover a dealer that was never restarted and is back in touch: it goes on serving the grant until it has fetched the revocation. A later review checked the argument again, and that gap too. To withhold grants once f + 1 dealers say that they are ahead would shorten it, but not close it: the thief's query can come before their word, and until then the dealer sees only 21 who say that nothing is new. That gap is now shortened, by a proof in place of their word. A dealer whose tip is over 3 s old asks one peer every half second for the grants in its sealed tip, while it replays or a grant's holder is asking. It stops serving exactly the grants that are gone there. Word alone would have withheld every grant, for good if those f + 1 then went down, against B7. `TestADealerStopsServingARevokedGrantBeforeItHasTheBlock` fails without it.
 
 A third review looked for a fix by cryptography, such as a new key at each revocation, and found that the argument covers it. In the run where the other 42 are down, what these 22 dealers hold must open the trade for the grant's holder. They hold the same in the other run, since liars erase nothing and the dealer hears nothing.
 A grant that expires by the clock is still served until then, and afterwards is refused to a rightful holder whenever its renewal cannot be ordered.
