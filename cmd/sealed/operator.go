@@ -172,6 +172,11 @@ func (c *genesisAssemble) Run() error {
 	if err != nil {
 		return err
 	}
+	for _, d := range descriptors {
+		if err := d.CheckRoles(nil); err != nil {
+			return err
+		}
+	}
 	terms, err := setup.Assemble(setup.Terms{
 		Name: c.Name, Seats: quorum.Size(c.Dealers), Round: c.Round, Grants: keysAs[group.Encoded](c.Grant),
 		Authority: genesis.Authority{Threshold: c.Threshold, Keys: keysAs[sign.PublicKey](c.Authority)},
