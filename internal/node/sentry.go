@@ -36,7 +36,6 @@ func (c *Config) postSentry(ctx context.Context) (stop func()) {
 // eraseBesideReadOnlyKeys gives the Sentry one look if the key's volume takes no writes. No start succeeds then, but the data disk may be sound.
 func (c *Config) eraseBesideReadOnlyKeys(ctx context.Context) {
 	if unix.Access(filepath.Dir(c.KeyFile), unix.W_OK) == unix.EROFS {
-		defer c.postSentry(ctx)()
 		c.sentry.Linger(ctx)
 	}
 }
