@@ -56,7 +56,7 @@ func (p *play) requireHistory(promises string) {
 // volumes into those, so the old files return beside the new. To delete these would be to lose every archive at once.
 func (p *play) archivesAway() {
 	p.awaitDrops()
-	e := p.record.begin(event{Op: "fault", Who: "archives"})
+	e := p.record.begin(event{Op: "fault", Who: "archives", Prompt: "P56"})
 	check(os.Rename(archiveRoot(), archiveRoot()+".away"))
 	for range 2 {
 		p.handOver()
@@ -66,8 +66,9 @@ func (p *play) archivesAway() {
 	p.requireHistory("")
 	must(command(context.Background(), nil, "cp", "--archive", "--link", "--force", archiveRoot()+".away/.", archiveRoot()))
 	check(os.RemoveAll(archiveRoot() + ".away"))
-	p.record.end(e, nil)
 	p.requireHistory("B2 B7 B17 P55 P56")
+	p.recover()
+	p.record.end(e, nil)
 }
 
 // spoilArchives spoils the archives of as many operators as have at most f seats together. The first is emptied, and its
@@ -92,7 +93,7 @@ func (p *play) spoilArchives() {
 		fatal("every operator has over %d seats", p.f())
 	}
 	b := p.spoiling(nodesOf[filepath.Base(folders[0])], nil, nil)
-	e := p.record.begin(event{Op: "fault", Who: names(victims)})
+	e := p.record.begin(event{Op: "fault", Who: names(victims), Prompt: "P56"})
 	b.strike()
 	must(command(context.Background(), nil, "find", folders[0], "-mindepth", 1, "-delete"))
 	for _, folder := range folders[1:] {
@@ -102,6 +103,7 @@ func (p *play) spoilArchives() {
 	p.requireSaving("P56")
 	p.requireHistory("B2 B7 B17 P55 P56")
 	check(os.WriteFile(filepath.Join(folders[0], "sealed-archive"), nil, 0o600))
+	p.recover()
 	p.record.end(e, nil)
 }
 

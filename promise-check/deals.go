@@ -34,11 +34,9 @@ func newMarket(l *load) *market {
 	l.cluster.admit(l.record, all)
 	m := &market{load: l}
 	for _, name := range all {
-		l.cluster.ownRoster(l.cluster.path("members", name, "profile.toml"))
 		m.traders = append(m.traders, l.named(name))
 	}
 	l.nameOf.Store(l.settlement.Address().Sign, settlement)
-	l.cluster.ownRoster(l.cluster.office[0].file("profile.toml"))
 	l.cluster.start(l.cluster.office)
 	return m
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -75,28 +73,13 @@ func (p *play) spoilTheOffice() {
 	b.undo()
 }
 
-// ownRoster has a profile or a gateway use a copy of the authority's roster from now on, and no longer the same file.
-func (c *cluster) ownRoster(config string) {
-	own := filepath.Join(filepath.Dir(config), "roster.json")
-	writeFile(own, must(os.ReadFile(c.path("roster.json"))))
-	text, setting := must(os.ReadFile(config)), regexp.MustCompile(`(?m)^roster = .*$`)
-	if !setting.Match(text) {
-		fatal("%s names no roster", config)
-	}
-	writeFile(config, setting.ReplaceAllLiteral(text, fmt.Appendf(nil, "roster = %q", own)))
-}
-
 // newcomers admits members whose profiles have the roster from before their admission.
 func (p *play) newcomers(role string, count int) (members []member) {
 	var all []string
 	for i := range count {
 		all = append(all, fmt.Sprint(namePrefix, role, "-", i))
 	}
-	act := p.makeProfiles(all)
-	for _, name := range all {
-		p.ownRoster(p.path("members", name, "profile.toml"))
-	}
-	check(p.decree(p.record, act...))
+	p.admit(p.record, all)
 	for _, name := range all {
 		members = append(members, p.load.named(name))
 	}
@@ -116,11 +99,6 @@ func (p *play) requireDeals(members ...member) {
 // changingRosters admits members, removes one and replaces another's key, in a handover, while f pools and a gateway are
 // killed, cut off or paused. No file is shared, so each roster must travel. The gateway that was away must then have it too.
 func (p *play) changingRosters() {
-	for _, g := range p.gateways {
-		stop([]process{g})
-		p.ownRoster(g.file("config.toml"))
-		p.start([]process{g})
-	}
 	for round, plan := range []func([]process) blow{p.killing, p.cutting, pausing} {
 		p.recover()
 		var handingOver sync.WaitGroup

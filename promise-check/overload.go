@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"log"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -11,29 +12,48 @@ import (
 	"time"
 )
 
-// overload leaves one gateway and a bare quorum, which runs for only a twentieth of each second. Meanwhile every
-// controller begins ten trades a second. Saving must go on throughout, and the backlog must clear soon after.
+// overload leaves one gateway and a bare quorum, which runs for only a twentieth of each second. First each controller
+// keeps ten trades in flight, which shows what that can carry. Then each begins ten a second. Four fifths as many must
+// be saved, and the backlog must clear soon after.
 func (p *play) overload() {
 	const seconds, perSecond = 20, 10
 	b := p.killing(append(p.pools(p.f()), p.gateways[1:]...))
 	e := p.aim(b, "", nil)
 	p.requireSaving("P49")
-	slowed, shed := without(p.nodes, b.victims), p.gateways[0].shedTrades()
-	var trading sync.WaitGroup
-	for range 2 {
+	slowed := without(p.nodes, b.victims)
+	crawl := func(eachSecond func()) (saved uint64) {
 		before, _ := p.load.reached()
-		for range seconds / 2 {
-			for range perSecond * len(p.load.honest) {
-				trading.Go(p.load.trade)
-			}
+		for range seconds {
+			eachSecond()
 			pause(slowed)
 			time.Sleep(950 * time.Millisecond)
 			resume(slowed)
 			time.Sleep(50 * time.Millisecond)
 		}
 		after, _ := p.load.reached()
-		p.record.saw("saving under overload", "P49", unless(after > before, "nothing was saved in %d s", seconds/2))
+		return after - before
 	}
+
+	var trading sync.WaitGroup
+	p.load.resting.Store(true)
+	for range perSecond * len(p.load.honest) {
+		trading.Go(func() {
+			for p.load.resting.Load() {
+				p.load.trade()
+			}
+		})
+	}
+	capacity := crawl(func() {})
+	p.load.resting.Store(false)
+
+	shed := p.gateways[0].shedTrades()
+	saved := crawl(func() {
+		for range perSecond * len(p.load.honest) {
+			trading.Go(p.load.trade)
+		}
+	})
+	log.Printf("        %d trades were saved under overload, and %d before it", saved, capacity)
+	p.record.saw("saving under overload", "P49", unless(saved > 0 && 5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
 	if p.gateways[0].shedTrades() == shed {
 		fatal("%s has shed no trade, so it was not overloaded", p.gateways[0].Name)
 	}
