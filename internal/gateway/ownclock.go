@@ -1,34 +1,51 @@
 package gateway
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
-// clockOff is less than tokens tolerate, so that a clock which refuses them cannot pass for right.
-const clockOff = 5 * time.Minute
+const (
+	// clockOff is less than tokens tolerate, so that a clock which refuses them cannot pass for right.
+	clockOff = 5 * time.Minute
+	// clockAskGap bounds how often the dealers are asked for their time, and how long they may take.
+	clockAskGap = 2 * time.Second
+)
 
 // A clockWatch finds out that the gateway's own clock is wrong. That takes two witnesses, since either may be wrong
-// itself: the time of a new block, and a member whose token fits that time and not the gateway's.
+// itself: a member whose token is out of date by that clock, and the clocks of a quorum of dealers.
 type clockWatch struct {
-	last    atomic.Pointer[arrival]
-	refused atomic.Bool // such a token has come since the last good one
+	refused  atomic.Bool // such a token has come since the last good one
+	outvoted atomic.Bool // by the dealers, when they were last asked
 }
 
-// An arrival is a new block's time, and when it came.
-type arrival struct{ dated, came time.Time }
+func (w *clockWatch) wrong() bool { return w.refused.Load() && w.outvoted.Load() }
 
-func (w *clockWatch) sawNewBlock(timeMs uint64) {
-	w.last.Store(&arrival{time.UnixMilli(int64(timeMs)), time.Now()})
-}
-
-// ledgerAhead returns how far the ledger's time is ahead of the clock, or 0 if that is unknown. Setting the clock changes it at once.
-func (w *clockWatch) ledgerAhead() time.Duration {
-	a := w.last.Load()
-	if a == nil {
-		return 0
+// watchClock asks the dealers while a member disagrees, until ctx ends.
+func (g *gateway) watchClock(ctx context.Context) {
+	for w := &g.members.clock; follow.Sleep(ctx, clockAskGap); {
+		w.outvoted.Store(w.refused.Load() && g.clockIsOutvoted(ctx))
 	}
-	return time.Until(a.dated.Add(time.Since(a.came)))
 }
 
-func (w *clockWatch) wrong() bool { return w.refused.Load() && w.ledgerAhead().Abs() > clockOff }
+func (g *gateway) clockIsOutvoted(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, clockAskGap)
+	defer cancel()
+	var asking sync.WaitGroup
+	var differing atomic.Int32
+	sitting := g.verifier.Latest()
+	for _, dealer := range remote.Dealers(g.Network, sitting) {
+		asking.Go(func() {
+			if theirs, err := dealer.Clock(ctx); err == nil && time.Until(time.UnixMilli(int64(theirs.TimeMs))).Abs() > clockOff {
+				differing.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(differing.Load()) >= sitting.Size().Quorum()
+}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -132,4 +134,31 @@ func TestAnUploadedRosterIsUsedOnlyOnceABlockNamesIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUploadedRosterOutlastsARestartBeforeItsBlock(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		before := r.gateway.Load().members.roster.Load().Roster
+		next := &member.Roster{
+			Ledger: before.Ledger, Number: 2, Earlier: []digest.Hash{before.Digest()},
+			Cards: append(slices.Clone(before.Cards), member.Card{Name: "newcomer", Address: r.members[rigMembers].Address(), Since: 2}),
+		}
+		next.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, next.Digest())}
+		r.must(rosters.Upload(r.ctx, r.client, member.Serve(next)))
+
+		folder := t.TempDir()
+		r.must(os.CopyFS(folder, os.DirFS(filepath.Dir(r.roster))))
+		r.roster = filepath.Join(folder, filepath.Base(r.roster))
+		restarted := r.startGateway()
+		r.with(func() {
+			r.inForce = next.Ref()
+			r.seal(ledger.Body{})
+		})
+		_, err := restarted.Roster(r.ctx, r.as(0), &api.RosterRequest{AtLeast: 2})
+		r.must(err)
+		time.Sleep(time.Second)
+		if left := r.gateway.Load().members.stagedFiles(); len(left) > 0 {
+			t.Errorf("these stay: %v", left)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"time"
 
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/stall"
@@ -15,8 +14,8 @@ func (g *gateway) waits() (waits []stall.Wait) {
 		return []stall.Wait{{For: "tip", Detail: "no quorum of dealers has shown this gateway a recent block"}}
 	}
 	all := e.scope.Size.All()
-	if clock := &g.members.clock; clock.wrong() {
-		detail := fmt.Sprintf("this machine's clock is %v from the ledger's and its members', so their tokens are refused; set it", clock.ledgerAhead().Abs().Round(time.Minute))
+	if g.members.clock.wrong() {
+		detail := fmt.Sprintf("this machine's clock is over %v from the dealers' and its members', so their tokens are refused; set it", clockOff)
 		waits = append(waits, stall.Wait{For: "clock", Detail: detail})
 	}
 	if g.tips.unproven() {

@@ -121,6 +121,20 @@ func (s *Staging) assemblyOf(head *member.Head, held *member.Roster) *member.Ass
 	return a
 }
 
+// Whole returns the rosters whose uploads are complete.
+func (s *Staging) Whole() []*member.Roster {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.whole)
+}
+
+// Add takes a roster that was uploaded earlier.
+func (s *Staging) Add(r *member.Roster) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.whole = append(s.whole, r)
+}
+
 // Take returns the roster that a verified block names, or nil if that has not been uploaded. It forgets the earlier ones.
 func (s *Staging) Take(named ledger.RosterRef) *member.Roster {
 	s.mu.Lock()

@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"context"
+
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 )
@@ -19,3 +21,11 @@ func (r *DateRequest) Code(c *wire.Codec) {
 
 // Date sends the request, which gets no reply.
 func (n Node) Date(r DateRequest) { n.Network.Send(n.Addr, Date, wire.Marshal(&r)) }
+
+// Clock asks a node for its time, in Unix milliseconds, by which a gateway checks its own.
+var Clock = peer.Method{ID: 130, Name: "clock", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
+
+// Clock returns the node's word for the time.
+func (n Node) Clock(ctx context.Context) (*DateRequest, error) {
+	return call[DateRequest](ctx, n, Clock, nil)
+}
