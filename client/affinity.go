@@ -27,46 +27,126 @@ const (
 // Such a Ledger cannot tell a slow gateway from a slow ledger. It moves on to the next gateway in either case, if
 // its budget allows or another has just been prompt, because a liar could otherwise answer just before each hedge for ever.
 // Gateways are never compared, so none can attract a Ledger by being quick for a while.
+//
+// A liar can have every token spent on hedges that come to nothing. So a Ledger that cannot move holds a trial now and then:
+// one call goes first to another gateway, as a fallback, and the Ledger stays there if that serves it. A full gateway declines the dial.
 type affinity struct {
 	mu     sync.Mutex
-	origin uint64 // ranks form a ring, which is read upwards from here
-	score  int    // of the gateway that is first on the ring
+	origin uint64         // ranks form a ring, which is read upwards from here
+	steps  [duties]grudge // against the gateway that is first on the ring
 	moved  time.Time
+
+	untried uint64    // where on the ring the next trial's gateway is sought
+	tried   time.Time // when the last trial began
+}
+
+// A grudge is what a gateway has earned in one step of the trades, which promptness in another does not make up for.
+type grudge struct {
+	score    int
+	since    time.Time // when the score was last zero
+	trialDue bool
+}
+
+// ringFrom returns a function that sorts gateways by their ranks, from one on.
+func ringFrom(rank uint64) func(x, y *gateway) int {
+	return func(x, y *gateway) int { return cmp.Compare(x.rank-rank, y.rank-rank) }
 }
 
 // order returns a function that sorts gateways by preference.
 func (a *affinity) order() func(x, y *gateway) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	origin := a.origin
-	return func(x, y *gateway) int { return cmp.Compare(x.rank-origin, y.rank-origin) }
+	return ringFrom(a.origin)
 }
 
-// judge scores the gateway that a quiet Ledger's trade went to first, whichever gateway ended the call and however.
-func (r *race) judge(now time.Time) {
-	if r.duty != saving || r.own == nil || len(r.lanes) == 1 {
-		return
+// slowAfter returns how long a call may take before it counts against its gateway, or zero if it is no step of a trade.
+func (r *race) slowAfter() (limit time.Duration) {
+	switch r.duty {
+	case saving:
+		limit = r.patience / 2
+	case proving: // which waits for no batch and no block
+		limit = r.patience / 4
+	default:
+		return 0
 	}
-	slowAfter := r.patience / 2
 	if r.probing {
-		slowAfter += r.overdue / 2
+		limit += r.overdue / 2
+	}
+	return limit
+}
+
+// judge scores the gateway that a step of a quiet Ledger's trade went to first, whichever gateway ended the call and however.
+func (r *race) judge(now time.Time) {
+	slowAfter := r.slowAfter()
+	if slowAfter == 0 || r.own == nil || len(r.lanes) == 1 {
+		return
 	}
 	a, first := &r.ledger.affinity, r.lanes[0].gateway
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	g := &a.steps[r.duty]
 	switch {
 	case r.began.Before(a.moved): // the trade went to a gateway that has been left
+	case r.trial && !first.health[r.duty].get().won.Before(r.began):
+		r.move(r.own, first.rank, now)
 	case now.Sub(r.began) <= slowAfter:
-		a.score = max(a.score-1, 0)
-	case a.score+slowWeight <= leaveAbove || now.Sub(a.moved) < minStay:
-		a.score = min(a.score+slowWeight, leaveAbove)
+		g.score = max(g.score-1, 0)
+	case g.score == 0:
+		g.score, g.since = slowWeight, r.began
+	case g.score+slowWeight <= leaveAbove:
+		g.score += slowWeight
+	case now.Sub(a.moved) >= minStay && r.payToLeave(now):
+		r.move(first, first.rank+1, now)
 	default:
-		beaten := slices.ContainsFunc(r.lanes[1:], func(l lane) bool { return l.health[saving].get().prompt.After(r.began) })
-		paid := beaten || r.ledger.budget.take(1, now)
-		if paid {
-			a.origin, a.score, a.moved = first.rank+1, 0, now
-			r.ledger.release(first)
+		g.score, g.trialDue = leaveAbove, r.callsForTrial(now)
+	}
+}
+
+// callsForTrial reports whether a gateway that the Ledger cannot pay to leave has had its time. The caller holds the affinity's mu.
+func (r *race) callsForTrial(now time.Time) bool {
+	a, gap := &r.ledger.affinity, minStay/2
+	if r.nothingServed() {
+		if first := &r.lanes[0]; !first.running || first.err != nil { // detours and redials go on from one that has answered
+			return false
 		}
+		gap = starvedAfter * r.patience
+	}
+	return now.Sub(a.moved) >= 2*gap && now.Sub(later(a.steps[r.duty].since, a.tried)) >= r.ledger.budget.jittered(gap)
+}
+
+// payToLeave takes a token, unless another gateway has been prompt during the call. It reports whether the Ledger may move.
+func (r *race) payToLeave(now time.Time) bool {
+	beaten := slices.ContainsFunc(r.lanes[1:], func(l lane) bool { return l.health[r.duty].get().prompt.After(r.began) })
+	return beaten || r.ledger.budget.take(1, now)
+}
+
+// move has the Ledger leave a gateway for the first one from a rank on. The caller holds the affinity's mu.
+func (r *race) move(from *gateway, to uint64, now time.Time) {
+	a := &r.ledger.affinity
+	a.origin, a.untried, a.steps, a.moved = to, to, [duties]grudge{}, now
+	r.ledger.release(from)
+}
+
+// holdTrial puts another gateway first, if a trial is due. Each has its turn, so liars cannot keep the trials to themselves.
+func (r *race) holdTrial() {
+	a := &r.ledger.affinity
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.steps[r.duty].trialDue || len(r.lanes) == 1 {
+		return
+	}
+	order, next := ringFrom(a.untried), 1
+	for i := 2; i < len(r.lanes); i++ {
+		if order(r.lanes[i].gateway, r.lanes[next].gateway) < 0 {
+			next = i
+		}
+	}
+	r.lanes[1], r.lanes[next] = r.lanes[next], r.lanes[1]
+	r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
+	r.trial, r.probing = true, false
+	a.untried, a.tried = r.lanes[0].rank+1, r.began
+	for d := range a.steps {
+		a.steps[d].trialDue = false
 	}
 }
 
@@ -115,6 +195,9 @@ func (m *Member) newRace(p policy, now time.Time) *race {
 	}
 	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == first }); i > 0 {
 		r.lanes[0], r.lanes[i] = r.lanes[i], r.lanes[0]
+	}
+	if r.own != nil {
+		r.holdTrial()
 	}
 	return r
 }

@@ -128,3 +128,21 @@ func TestAStreamThatRunsOutOfTimeWaitingForRoomIsUnavailable(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestASplitThatGetsNoAnswerIsUnavailable(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	m := s.as(readtest.Author)
+	splitter, err := m.Splitter(within(t, ample))
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft, err := m.Prepare(counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.setBoth(hung)
+	if _, err := m.SaveSplit(within(t, patience), splitter.Split(draft)); client.CodeOf(err) != client.ErrUnavailable {
+		t.Errorf("the error is %v, whose code is %s", err, client.CodeOf(err))
+	}
+}

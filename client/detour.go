@@ -43,12 +43,20 @@ func (r *race) needsDetour(l *lane, now time.Time) bool {
 		return false
 	case l.gateway == r.windows.detour.gateway: // a second attempt as slow as the first would outlast the turn
 		return r.starved(now) && l.err != nil && now.Sub(l.began) > detourTurn*r.patience/2
-	case l == &r.lanes[0]:
+	case l == &r.lanes[0], l == r.home():
 		return r.starved(now) && r.windows.of(l.gateway).sheds > 0
 	case !r.refused.IsZero() && !r.hopeful(now): // the refusal stands only once every gateway has been asked
 		return false
 	}
 	return r.starved(now) || r.met(code.Overloaded, now)
+}
+
+// home returns the first lane whose gateway has not failed the call, or nil. To return there is no detour.
+func (r *race) home() *lane {
+	if i := slices.IndexFunc(r.lanes, func(l lane) bool { return !faulty(l.err) }); i >= 0 {
+		return &r.lanes[i]
+	}
+	return nil
 }
 
 // nextDetour returns the lane whose gateway was tried longest ago.

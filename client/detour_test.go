@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // besideTwoLiars returns a way to save for a member with no tokens, whom two gateways of three have just shed.
@@ -146,10 +145,8 @@ func TestGatewaysThatPleadOverloadHoldAMemberForATurnEach(t *testing.T) {
 }
 
 func TestGatewaysThatHangCannotHoldAMemberWithShortTimeouts(t *testing.T) {
-	knownbug.Fails(t, 253, `held a member`, func(t *testing.T) {
-		hang := func(int) (time.Duration, error) { return callTimeout, code.Unavailable }
-		if waited := firstReceipt(t, 2, 5*time.Second, 5*time.Second, hang); waited > time.Minute {
-			t.Errorf("two gateways that hang held a member for %v", waited)
-		}
-	})
+	hang := func(int) (time.Duration, error) { return callTimeout, code.Unavailable }
+	if waited := firstReceipt(t, 2, 5*time.Second, 5*time.Second, hang); waited > time.Minute {
+		t.Errorf("two gateways that hang held a member for %v", waited)
+	}
 }

@@ -67,3 +67,6 @@ func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()
 
 // WaitUpTo sets how long the outbox's check may take, and how long a receipt waits for its slip's lock.
 func (o *Outbox) WaitUpTo(d time.Duration) { o.checkTime, o.dropWait = d, d }
+
+// Tokens returns the balance of the Ledger's budget.
+func (l *Ledger) Tokens() float64 { return l.budget.balance(time.Now()) }

@@ -18,7 +18,7 @@ const maxHintDelay = 5 * time.Second
 // hints lets a Ledger prepare for a handover, so that all members do not fetch the next committee at its closing.
 type hints struct {
 	latest     atomic.Pointer[committee.Committee] // which a gateway says will sit next; nothing is split for it
-	fetching   atomic.Bool
+	heeded     atomic.Uint64                       // the last epoch in which a notice was
 	completing sync.Mutex
 }
 
@@ -31,16 +31,19 @@ func (l *Ledger) hintedEpoch() uint64 {
 }
 
 // heedNotice fetches the hint from g at a random moment within the given time, if there is any and the budget can spare a token.
+// It does so once in an epoch, or false notices would take every token.
 func (l *Ledger) heedNotice(g *gateway, as *api.Credential, within time.Duration) {
-	if within == 0 || l.hintedEpoch() != 0 || l.hints.fetching.Swap(true) {
+	if within == 0 {
+		return
+	}
+	if epoch := l.verifier.Latest().Epoch; l.hints.heeded.Swap(epoch) == epoch {
 		return
 	}
 	if !l.budget.take(1, time.Now()) {
-		l.hints.fetching.Store(false)
+		l.hints.heeded.Store(0)
 		return
 	}
 	go func() {
-		defer l.hints.fetching.Store(false)
 		select {
 		case <-time.After(random.Duration(min(within, maxHintDelay))):
 			l.fetchHint(g, as)

@@ -16,7 +16,7 @@ import (
 // A notice is what a fake gateway says of a handover. The world cannot name a committee before it
 // sits, so the fake saves the next trade, hands over, and gives notice along with that trade's receipt.
 type notice struct {
-	falsify func(*committee.Committee)
+	falsify func(*committee.Committee) // or nil, if no handover is coming
 
 	coming          atomic.Pointer[ledger.ProvenCommittee]
 	served, claimed atomic.Bool // the hint was fetched, and named by a trade
@@ -26,15 +26,21 @@ func (n *notice) give(w *readtest.World, response *api.SubmitResponse) error {
 	if n == nil || n.coming.Load() != nil {
 		return nil
 	}
+	response.HintWithinMs = 1
+	if n.falsify == nil {
+		return nil
+	}
 	w.Handover()
 	data, _ := w.Committee(w.Epoch())
 	proven, err := ledger.NewVerifier(w.Genesis).Resume(data)
 	n.coming.Store(proven)
-	response.HintWithinMs = 1
 	return err
 }
 
 func (n *notice) hint() []byte {
+	if n.falsify == nil {
+		return nil
+	}
 	c := wire.Clone(n.coming.Load().Committee)
 	c.First = 0
 	for seat := range c.Seats {
@@ -105,5 +111,20 @@ func TestAHintSparesAFetchForATradeByName(t *testing.T) {
 				g.must(err)
 			})
 		})
+	}
+}
+
+func TestFalseNoticesTakeOneTokenInAnEpoch(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.setBoth(vice{notice: new(notice)})
+	l := s.connect(t, client.Options{Patience: time.Hour})
+	for range 10 {
+		if _, err := l.Member(readtest.Author).Submit(within(t, time.Minute), counterparty, body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if left := l.Tokens(); left < 2 {
+		t.Errorf("%.1f tokens are left, of 3", left)
 	}
 }

@@ -60,6 +60,7 @@ type race struct {
 	relisted <-chan struct{} // closed when the Ledger's gateways are no longer those of the lanes
 	own      *gateway        // the one that the Ledger keeps to, or nil if the call goes by no affinity
 	probing  bool            // the first gateway is shunned, and this call is its chance
+	trial    bool            // the Ledger will keep to the first gateway if that serves this call
 	began    time.Time
 	refused  time.Time // when the first refusal came
 
@@ -91,6 +92,7 @@ type lane struct {
 	failures int
 	resumeAt time.Time
 
+	repeated    bool // some attempt has ended with errAgain
 	unavailable bool // some attempt has failed with that code
 	turnedAway  bool // some attempt has done so within the Patience, and so not for slowness
 }
@@ -144,7 +146,10 @@ func (r *race) begin(l *lane, hedge bool, now time.Time) *lane {
 		r.hedges++
 	}
 	w, d := r.windows.of(l.gateway), r.windows.detour
-	l.fallback = l != &r.lanes[0] && (r.hopeful(now) || l.gateway == d.gateway && !d.paid)
+	l.fallback = r.trial
+	if l != &r.lanes[0] {
+		l.fallback = r.hopeful(now) || l.gateway == d.gateway && !d.paid
+	}
 	l.running, l.hedge, l.began = true, hedge, now
 	l.health[r.duty].begin()
 	w.calls, w.calledAt = w.calls+1, now
@@ -264,8 +269,11 @@ func (r *race) outrun(next *lane) bool {
 
 // blackout reports whether calls are usually prompt, and yet none has been served since this one began. Gateways
 // may then have hung. A ledger that is serving calls slowly gets no hedge without a token.
-func (r *race) blackout() bool {
-	return r.overdue <= r.patience && !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(r.began) })
+func (r *race) blackout() bool { return r.overdue <= r.patience && r.nothingServed() }
+
+// nothingServed reports whether no gateway has served a call of this duty since this one began.
+func (r *race) nothingServed() bool {
+	return !slices.ContainsFunc(r.lanes, func(l lane) bool { return l.health[r.duty].get().won.After(r.began) })
 }
 
 func (r *race) spend(keep float64, now time.Time) bool {
@@ -331,7 +339,8 @@ func (r *race) won(winner *lane, now time.Time) {
 func (r *race) failed(l *lane, err error, now time.Time) {
 	r.stop(l, err, now)
 	l.err = err
-	if err == errAgain {
+	if err == errAgain && !l.repeated { // an honest gateway names the latest committee at once, and a liar one at a time
+		l.repeated = true
 		return
 	}
 	if declined(err) && l.hedge {

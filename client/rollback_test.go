@@ -1,14 +1,12 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
@@ -159,10 +157,6 @@ func TestATradeThatReturnsFromAWriteOffGetsItsReferenceBack(t *testing.T) {
 
 func TestARetryLearnsOfANewAuthority(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 314, `stale_roster`, retryAfterANewAuthority)
-}
-
-func retryAfterANewAuthority(t *testing.T) {
 	g := newGrid(t)
 	profile := g.install(1)
 	g.replaceKeys("carl", 20)
@@ -171,26 +165,6 @@ func retryAfterANewAuthority(t *testing.T) {
 	g.retireAuthority()
 	g.bad.roster.Store(g.inForce)
 	g.retryGives(profile, first)
-}
-
-func TestAnAuthorThatIsRetiredInFlightGetsItsVerdict(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 318, `the verdict is stale_roster`, func(t *testing.T) {
-		g := newGrid(t)
-		m, _ := g.start(g.install(1))
-		g.replaceKeys("ann", newAnn)
-		v := vice{gate: func(_ context.Context, procedure string) error {
-			if procedure == api.GatewayServiceRosterProcedure || procedure == api.GatewayServiceTipProcedure {
-				return client.ErrUnknownMember
-			}
-			return nil
-		}}
-		g.bad.set(v)
-		g.good.set(v)
-		if _, err := m.Submit(within(t, ample), counterparty, body); client.CodeOf(err) != client.ErrUnknownMember {
-			t.Errorf("the verdict is %v", err)
-		}
-	})
 }
 
 func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {

@@ -74,3 +74,17 @@ func TestTypeScriptTakesAnchorsOnlyFromThePresentKeys(t *testing.T) {
 	ts.saves(g.Genesis, submit(knowing))
 	ts.saves(g.Genesis, submit(newcomer))
 }
+
+func TestTypeScriptLearnsOfANewAuthorityFromItsRoster(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	reader := g.install(bob)
+	g.replaceKeys("ann", newAnn)
+	newcomer, _ := g.start(g.install(newAnn))
+	receipt, err := newcomer.Submit(within(t, ample), counterparty, body)
+	must(t, err)
+	ts.expect("", request{Profile: reader, Verb: "read", ID: receipt.ID})
+	g.retireAuthority()
+	g.bad.roster.Store(g.inForce)
+	ts.expect("", request{Profile: reader, Verb: "rosterOfLastRead"})
+}

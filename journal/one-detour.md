@@ -78,7 +78,7 @@ Three ideas were dropped on paper. One window over all gateways would let a liar
 One free sweep, with tokens after it, would lose an honest gateway that had declined once.
 
 **What remains.** A liar that serves one call every few seconds keeps a member from starving. The detour then moves only for tokens, at 24 s for each further liar, but none is wasted.
-And as before, a member with no tokens hedges only after 4 s. With timeouts of 5 s, two gateways that hang, and an honest one that takes 1.5 s, it got no receipt in five minutes ([bug 253](bugs/253-a-late-hedge-never-has-time-to-end.md)).
+And as before, a member with no tokens hedges only after 4 s. With timeouts of 5 s, two gateways that hang, and an honest one that takes 1.5 s, it got no receipt in five minutes ([bug 253](bugs/253-a-late-hedge-never-has-time-to-end.md)), until [trials](leaving-a-gateway.md) came.
 
 ## The burst
 

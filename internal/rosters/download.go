@@ -5,10 +5,12 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/pull"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -44,7 +46,13 @@ type Download struct {
 	Exact    bool                              // a later roster will not do, and the download ends once every gateway has failed
 	Spool    string                            // a file that keeps the verified pieces for a later process
 	Progress func(bytes int, from *api.Client) // told of each verified piece
+	// Follow has the Verifier learn a gateway's latest committee, which may confirm the heirs that signed its roster.
+	Follow func(ctx context.Context, from *api.Client, as *api.Credential)
 
+	// Refused is set by Run, if that has ended because every gateway turns this credential away.
+	Refused *api.Credential
+
+	refusals   sync.Map // from each gateway whose last answer was a refusal of the caller, to the credential that it refused
 	need       atomic.Pointer[Need]
 	assemblies []*member.Assembly // oldest first
 	offers     map[*api.Client]*offer
@@ -63,7 +71,7 @@ type part struct {
 	headOf *api.Client
 }
 
-// Run returns a verified roster that covers a wanted one. It returns nil if ctx ends, or nothing is wanted any more.
+// Run returns a verified roster that covers a wanted one. It returns nil if ctx ends, nothing is wanted any more, or the caller is refused.
 func (d *Download) Run(ctx context.Context) *member.Roster {
 	d.offers, d.useless = make(map[*api.Client]*offer), make(map[digest.Hash]bool)
 	t := pull.New(d.Interval, d.Budget, d.missing, time.Now())
@@ -73,9 +81,19 @@ func (d *Download) Run(ctx context.Context) *member.Roster {
 			clear(d.useless)
 		}
 		t.SetSources(need.Gateways)
-		return d.result != nil || len(need.Wanted) == 0 || d.Exact && t.Exhausted()
+		if d.allRefuse(&need) {
+			d.Refused = need.Credential
+		}
+		return d.result != nil || d.Refused != nil || len(need.Wanted) == 0 || d.Exact && t.Exhausted()
 	})
 	return d.result
+}
+
+func (d *Download) allRefuse(need *Need) bool {
+	return len(need.Gateways) > 0 && !slices.ContainsFunc(need.Gateways, func(g *api.Client) bool {
+		refused, _ := d.refusals.Load(g)
+		return refused != need.Credential
+	})
 }
 
 func (d *Download) missing(g *api.Client) iter.Seq[part] {
@@ -110,18 +128,30 @@ func (d *Download) fetch(ctx context.Context, g *api.Client, p part) (func() pul
 		request.Size, request.Index = uint64(p.of.LogSize()), uint32(p.index)
 	}
 	response, err := g.Roster(ctx, need.Credential, request)
-	return func() pull.Outcome {
-		if p.of == nil {
-			return d.takeHead(g, need, response)
-		}
-		return d.takePiece(g, p, response.Piece)
-	}, err
+	if errors.Is(err, code.UnknownMember) {
+		d.refusals.Store(g, need.Credential)
+	} else {
+		d.refusals.Delete(g)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if p.of != nil {
+		return func() pull.Outcome { return d.takePiece(g, p, response.Piece) }, nil
+	}
+	head, err := member.ParseHead(response.Head, d.Genesis)
+	if err != nil {
+		return func() pull.Outcome { return pull.False }, nil
+	}
+	if d.Follow != nil && head.Unconfirmed(d.Verifier) {
+		d.Follow(ctx, g, need.Credential)
+	}
+	return func() pull.Outcome { return d.takeHead(g, need, head, response.Events) }, nil
 }
 
 // takeHead makes the roster of a head at once if its events came with it, and otherwise sets its gateway to work.
-func (d *Download) takeHead(g *api.Client, asked *Need, response *api.RosterResponse) pull.Outcome {
-	head, err := member.ParseHead(response.Head, d.Genesis)
-	if err != nil || d.useless[head.Key()] {
+func (d *Download) takeHead(g *api.Client, asked *Need, head *member.Head, events []byte) pull.Outcome {
+	if d.useless[head.Key()] {
 		return pull.False
 	}
 	mayCover := func(named ledger.RosterRef) bool {
@@ -130,7 +160,7 @@ func (d *Download) takeHead(g *api.Client, asked *Need, response *api.RosterResp
 	if !slices.ContainsFunc(d.need.Load().Wanted, mayCover) {
 		return pull.Failed // the gateway may yet get the right one
 	}
-	if r, err := asked.Held.Extend(head, response.Events); !errors.Is(err, member.ErrOtherLog) {
+	if r, err := asked.Held.Extend(head, events); !errors.Is(err, member.ErrOtherLog) {
 		return d.finish(head, r)
 	}
 	o := &offer{own: d.assemblyOf(head, asked.Held)}

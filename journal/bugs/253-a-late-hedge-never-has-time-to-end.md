@@ -1,6 +1,6 @@
 # 253. With short timeouts, a late hedge never has time to end
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** A model that had not written the code, in simulated time, while it tested [the detour](../one-detour.md). The fault is older than that.
 
@@ -8,6 +8,6 @@
 
 **Cause.** With no tokens a hedge leaves after 4 s, so the call ends before the honest gateway answers. An abandoned attempt shuns no gateway, and each new token goes to another such hedge.
 
-**Cures not tried.** The wait could be at most half of the call's time. Or a call that times out could shun its silent gateway. Both change what all members send when the ledger stalls, so they need the scenes of overload first.
+**Fix.** A Go member whose calls time out unanswered [holds a trial](../leaving-a-gateway.md) every 8 to 12 s: one call begins at another gateway, with all of its time. TypeScript picks a gateway for each call, and now counts a held call against its gateway.
 
-**Test.** `TestGatewaysThatHangCannotHoldAMemberWithShortTimeouts` is expected to fail.
+**Test.** `TestGatewaysThatHangCannotHoldAMemberWithShortTimeouts`, unchanged but for its mark.

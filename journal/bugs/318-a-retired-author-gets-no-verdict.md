@@ -1,6 +1,6 @@
 # 318. An author that is retired in flight gets no verdict
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The verdict needs the roster that retires the author, which gateways refuse to that key.
 
-**Tried, and undone.** [The proof of the tip for 314](314-a-retry-did-not-learn-of-a-new-authority.md) also ended this wait. For a verdict, gateways must serve a retired key the roster up to its retirement.
+**Tried, and undone.** [The proof of the tip for 314](314-a-retry-did-not-learn-of-a-new-authority.md) also ended this wait.
 
-**Tests.** `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict` is expected to fail.
+**Fix.** A gateway serves a retired key the very roster that retired it, at a stranger's cost, and nothing else. In both SDKs a download ends once every gateway refuses the member.
+
+**Cost.** A retired key learns the other changes of that one roster. If a further roster is ordered before the author asks, or the gateways run e4252846, the answer is still `stale_roster`, but at once and with true advice. Refusals prove nothing, so they never make it `unknown_member`.
+
+**Tests.** `TestARetiredKeyGetsTheRosterThatRetiredItAndNothingElse`, and `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict`. The latter was rewritten: while it was expected to fail, it asked for that unproven verdict.

@@ -30,6 +30,8 @@ export interface Downloader {
   /** The gateways in use, the best first. */
   gateways(): Gateway[];
   service(gateway: Gateway, signal: AbortSignal): Pick<Service, "roster">;
+  /** Learns a gateway's latest committee, which may confirm the heirs that signed its roster. */
+  follow?(gateway: Gateway, signal: AbortSignal): Promise<void>;
   held(): Roster | undefined;
   /** Takes the result, whether or not a call still waits for it. */
   keep(roster: Roster, wanted: RosterRef[]): void;
@@ -60,6 +62,8 @@ export class Download {
   /** The keys of heads whose rosters cover nothing that is wanted. */
   readonly #useless = new Set<string>();
   readonly #errors = new Map<Gateway, string>();
+  /** The gateways whose last answer was a refusal of the member. */
+  readonly #refusing = new Set<Gateway>();
   #progress?: { bytes: number; from: Gateway };
 
   constructor(private readonly member: Downloader) {
@@ -87,7 +91,7 @@ export class Download {
         this.#waiting.delete(wake);
         this.#leftAt = performance.now();
       };
-      const wake = (roster?: Roster) => (leave(), resolve(roster));
+      const wake = (roster?: Roster) => (leave(), !roster && this.#refused ? reject(this.#excuse(named)) : resolve(roster));
       const giveUp = () => (leave(), reject(this.#excuse(named)));
       const timer = setTimeout(giveUp, Math.min(Math.max(timeoutMs, 0), 2 ** 31 - 1));
       if (signal?.aborted || timeoutMs <= 0) return giveUp();
@@ -97,7 +101,18 @@ export class Download {
     });
   }
 
+  get #refused(): boolean {
+    return this.member.gateways().every((gateway) => this.#refusing.has(gateway));
+  }
+
   #excuse({ number }: RosterRef): SealedError {
+    if (this.#refused) {
+      const advice = "ask the other party or the office, or use the member's new key";
+      return new SealedError(
+        "stale_roster",
+        `every gateway refuses roster ${number} to this member's key, as if it were retired; ${advice}`,
+      );
+    }
     const words = [...this.#errors].map(([gateway, error]) => `${gateway.name}: ${error}`);
     return new SealedError(
       "stale_roster",
@@ -127,7 +142,11 @@ export class Download {
     const held = this.#held();
     this.#transfer.setSources(this.member.gateways());
     const unwanted = this.#waiting.size === 0 && (exact || now - this.#leftAt > (this.#progress ? UNWANTED_MS : 5 * budget.promptMs));
-    if (unwanted || (exact ? this.#transfer.exhausted : this.#wanted.some((named) => held?.speaks(this.#retirement, named))))
+    if (
+      unwanted ||
+      this.#refused ||
+      (exact ? this.#transfer.exhausted : this.#wanted.some((named) => held?.speaks(this.#retirement, named)))
+    )
       return this.#finish();
     for (let request = this.#transfer.next(now); request; request = this.#transfer.next(now)) void this.#ask(request, held);
   }
@@ -151,10 +170,13 @@ export class Download {
     try {
       const response = await this.member.service(gateway, this.#end.signal).roster(question, 0); // no timeout
       if (this.ended) return;
+      this.#refusing.delete(gateway);
       outcome = "false"; // if the answer does not pass
-      outcome = piece ? this.#takePiece(gateway, piece, response.piece) : this.#takeHead(gateway, held, response);
+      outcome = piece ? this.#takePiece(gateway, piece, response.piece) : await this.#takeHead(gateway, held, response);
     } catch (err) {
       this.#errors.set(gateway, err instanceof Error ? err.message : String(err));
+      if (err instanceof SealedError && err.code === "unknown_member") this.#refusing.add(gateway);
+      else this.#refusing.delete(gateway);
       if (err instanceof SealedError && isShed(err)) [outcome, waitMs] = ["busy", Math.max(err.retryAfterMs, waitMs)];
     }
     this.#transfer.done(request, outcome, this.member.budget.jittered(waitMs), performance.now());
@@ -162,9 +184,14 @@ export class Download {
   }
 
   /** Makes the roster of a head at once if its events came with it, and otherwise sets its gateway to work. */
-  #takeHead(gateway: Gateway, held: Roster | undefined, response: { head: Bytes; events: Bytes }): Outcome {
+  async #takeHead(gateway: Gateway, held: Roster | undefined, response: { head: Bytes; events: Bytes }): Promise<Outcome> {
     const head = parseHead(this.member.genesis, response.head);
     ensure(!this.#useless.has(head.key), "unavailable", NOT_IN_FORCE);
+    const { last, ordered } = this.#retirement(head.file.succession);
+    if (!last && head.file.succession.length > ordered) {
+      await this.member.follow?.(gateway, this.#end.signal).catch(() => {}); // if that fails, so does the gateway's roster
+      if (this.ended) return "failed";
+    }
     const mayCover = ({ number, digest }: RosterRef) => equal(head.ref.digest, digest) || (!this.member.exact && head.ref.number > number);
     if (!this.#wanted.some((named) => mayCover(named) && vouchedFor(head, this.#retirement, named))) {
       this.#errors.set(gateway, NOT_IN_FORCE);

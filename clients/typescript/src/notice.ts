@@ -12,7 +12,8 @@ const FETCH_TIMEOUT_MS = 15_000;
 /** Holds the committee that a gateway says will sit next. Nothing is ever split for that until it is proven. */
 export class Hints {
   #hint?: { epoch: number; encoded: Bytes };
-  #fetching = false;
+  /** The last epoch in which a notice was heeded. */
+  #heeded = 0;
 
   constructor(
     private readonly committees: Committees,
@@ -24,18 +25,19 @@ export class Hints {
     return this.#hint?.epoch === this.committees.latest.epoch + 1 ? this.#hint.epoch : 0;
   }
 
-  /** Fetches the hint at a random moment within the given time, if there is any and the budget can spare a token. */
+  /**
+   * Fetches the hint at a random moment within the given time, if there is any and the budget can spare a token.
+   * It does so once in an epoch, or false notices would take every token.
+   */
   heed(withinMs: number, service: (signal: AbortSignal) => Service) {
-    if (withinMs === 0 || this.epoch > 0 || this.#fetching || !this.budget.take(1, performance.now())) return;
-    this.#fetching = true;
+    const { epoch } = this.committees.latest;
+    if (withinMs === 0 || this.#heeded === epoch || !this.budget.take(1, performance.now())) return;
+    this.#heeded = epoch;
     const fetch = async () => {
       const { committee } = await service(AbortSignal.timeout(FETCH_TIMEOUT_MS)).committee({ hint: true });
       this.#hint = { epoch: hintedEpoch(committee), encoded: committee };
     };
-    const start = () =>
-      fetch()
-        .catch(() => {}) // a member without a hint only takes a round trip more
-        .finally(() => (this.#fetching = false));
+    const start = () => fetch().catch(() => {}); // a member without a hint only takes a round trip more
     const timer: number | { unref(): void } = setTimeout(start, Math.random() * Math.min(withinMs, MAX_DELAY_MS));
     if (typeof timer === "object") timer.unref(); // a program that has saved its trade need not wait
   }

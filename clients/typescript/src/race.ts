@@ -3,7 +3,7 @@
 
 import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
 import { DECLINED } from "./gateway.js";
-import { AGAIN, DETOUR_TURN, isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
+import { AGAIN, DETOUR_TURN, isFault, isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
 import { SealedError } from "./wire.js";
 
 export interface Policy {
@@ -33,6 +33,8 @@ export interface Lane {
   began: number;
   /** Of its last attempt. */
   error?: SealedError;
+  /** Whether some attempt has ended with AGAIN. */
+  repeated?: boolean;
   failures: number;
   resumeAt: number;
 }
@@ -112,7 +114,8 @@ export class Race {
       // A second attempt as slow as the first would outlast the turn.
       return this.pace.starved(now) && !!lane.error && now - lane.began > (DETOUR_TURN * this.pace.budget.promptMs) / 2;
     }
-    if (lane === this.#lanes[0]) return this.pace.starved(now) && standing.shedding;
+    const home = this.#lanes.find(({ error }) => !error || !isFault(error)); // to return there is no detour
+    if (lane === this.#lanes[0] || lane === home) return this.pace.starved(now) && standing.shedding;
     if (this.#refused && !this.#hopeful(now)) return false; // the refusal stands only once every gateway has been asked
     return this.pace.starved(now) || this.#met("overloaded", now);
   }
@@ -245,7 +248,10 @@ export class Race {
   failed(lane: Lane, error: SealedError, now: number) {
     this.#stop(lane, error, now);
     lane.error = error;
-    if (error === AGAIN) return;
+    if (error === AGAIN && !lane.repeated) {
+      lane.repeated = true; // an honest gateway names the latest committee at once, and a liar one at a time
+      return;
+    }
     if (error === DECLINED && lane.hedge) this.#hedges--;
     this.#refused ||= this.#refuses(lane);
     if (this.#refuses(lane) && now - lane.began < this.pace.budget.promptMs) {

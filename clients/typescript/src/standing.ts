@@ -24,6 +24,9 @@ export const AGAIN = new SealedError("stale_epoch", "the committee has changed")
 /** Reports whether a gateway has received a call, and turned it away for want of room. */
 export const isShed = (error: SealedError) => SHEDS.includes(error.code) && error !== DECLINED;
 
+/** Reports whether an error suggests that another gateway would do better. */
+export const isFault = (error: SealedError) => FAULTS.includes(error.code);
+
 /** How an attempt ended. One that was abandoned says nothing of its gateway. */
 export type Outcome = "served" | "abandoned" | SealedError;
 
@@ -49,6 +52,7 @@ export class Standing {
   #calledAt = -Infinity;
   #leftAt = -Infinity; // when the last attempt to end was abandoned, unless it was answered
   #sheds = 0; // in a row
+  #held = { at: -Infinity, ms: 0 }; // when it last let go of a call that it had kept for over half of promptMs, and after how long
 
   constructor(
     readonly gateway: Gateway,
@@ -83,9 +87,10 @@ export class Standing {
   /** Only a proper reply to an attempt begun after the gateway was shunned redeems it. */
   end(began: number, outcome: Outcome, now: number) {
     this.calls--;
+    if (now - began > this.pace.budget.promptMs / 2) this.#held = { at: now, ms: now - began };
     this.#leftAt = outcome === "abandoned" ? now : -Infinity;
     if (outcome === "abandoned") return;
-    if (outcome !== "served" && FAULTS.includes(outcome.code)) this.shunnedAt = now;
+    if (outcome !== "served" && isFault(outcome)) this.shunnedAt = now;
     else if (began >= this.shunnedAt) this.shunnedAt = -Infinity;
 
     const { pace } = this;
@@ -108,6 +113,15 @@ export class Standing {
       }
       if (pace.detour.standing === this || (outcome === "served" && !pace.inTurn(now))) pace.detour.standing = undefined;
     }
+  }
+
+  /**
+   * Returns its calls in flight, and up to four more if it has just kept one for long, however that ended. Liars can put hedges off,
+   * and have every token spent, but they cannot keep new calls from going elsewhere.
+   */
+  load(now: number): number {
+    const { at, ms } = this.#held;
+    return this.calls + (now - at < ORDER_MEMORY_MS ? Math.min(1 / 2 + ms / this.pace.budget.promptMs, MAX_HEDGE_DELAY) : 0);
   }
 
   shunned(now: number): boolean {

@@ -1,12 +1,14 @@
 // No timer fires while the thread is busy, so a call has to look at the clock before costly work.
 
 import assert from "node:assert/strict";
+import { setMaxListeners } from "node:events";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { CommitteeRequestSchema, CommitteeResponseSchema, LookupResponseSchema } from "../src/generated/sealed/v1/gateway_pb.js";
 import { Member, PendingError } from "../src/member.js";
+import { PLACES } from "../src/turns.js";
 import { type Bytes, unhex } from "../src/wire.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../internal/protocol/ledger/testdata/receipts.json", import.meta.url), "utf8"));
@@ -74,4 +76,19 @@ test("a trade goes to the address as it was when submit was called", async (t) =
   to.read = new Uint8Array(32);
   await assert.rejects(save, /as far as it need go/);
   assert.deepEqual((signed.mock.calls[0]!.arguments as unknown[])[0], member.address);
+});
+
+test("a backlog of trades waits unsigned, and a draft that only waited stays in doubt", async (t) => {
+  const hang: typeof fetch = (_, init) => sleep(options.timeoutMs, new Response(), { signal: init!.signal! });
+  const route = () => ({ url: "http://g0", fetch: hang });
+  const [member, abort] = [new Member({ seed: new Uint8Array(32), genesis, route }), new AbortController()];
+  setMaxListeners(0, abort.signal);
+  const draft = member.prepare(member.address, Uint8Array.of(1));
+  const signed = t.mock.method(member, "prepare");
+  const saves = Array.from({ length: 3 * PLACES }, () => member.submit(member.address, Uint8Array.of(1), abort));
+  await assert.rejects(member.save(draft, { timeoutMs: 10 }), PendingError);
+  const made = signed.mock.callCount();
+  abort.abort();
+  await Promise.allSettled(saves);
+  assert.equal(made, PLACES);
 });

@@ -67,9 +67,10 @@ function simulate(t: TestContext, gateways: number, pageMs: number, liars: Liar[
   t.mock.method(performance, "now", () => Date.now());
   const all = Array.from({ length: gateways }, (_, k) => ({ name: `g${k}` }) as Gateway);
   const onLink = new Set<{ left: number; arrive: () => void }>();
-  const site = { pieces: 0, held: undefined as Roster | undefined, served: first };
+  const site = { pieces: 0, held: undefined as Roster | undefined, served: first, refusing: 0 };
 
   const serve = async (gateway: Gateway, { knownSize, size, index = 0 }: Parameters<Service["roster"]>[0]) => {
+    if (all.indexOf(gateway) < site.refusing) throw new SealedError("unknown_member", "this key is not on the roster");
     const { head, log, pieces } = site.served;
     const events = log.subarray(Number(knownSize));
     if (!size) return { head, events: events.length > PIECE_BYTES ? new Uint8Array() : events };
@@ -216,4 +217,13 @@ test("a member fetches only the change, or the end of the log if its roster was 
     [cards[0], admitted].map((c) => hex(inForce.address(c.name).sign)),
     [cards[0].sign, admitted.sign],
   );
+});
+
+test("a download ends once every gateway refuses the member, and not before", async (t) => {
+  const { site, newDownload, run } = simulate(t, 3, 100);
+  site.refusing = 3;
+  await run(assert.rejects(newDownload().wait(named, {}), { code: "stale_roster", message: /as if it were retired/ }));
+  assert.ok(Date.now() < 1000, `it took ${Date.now()} ms`);
+  site.refusing = 2;
+  isWhole(await run(newDownload().wait(named, {})));
 });

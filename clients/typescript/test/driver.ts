@@ -6,6 +6,7 @@ import { type Member, PendingError, SealedError, verifyReceipt } from "../src/in
 import { openProfile } from "../src/node.js";
 
 const members = new Map<string, Member>();
+let lastRead: Awaited<ReturnType<Member["read"]>>;
 const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
 const decode = (text: string) => Buffer.from(text, "base64");
 
@@ -31,8 +32,10 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
     case "parties":
       const saved = await member.read(id, options);
       return (await member.rosterFor(saved, options)).parties(saved.author, saved.to, saved.roster);
+    case "rosterOfLastRead":
+      return member.rosterFor(lastRead, options).then(() => ({}));
     case "read":
-      const trade = await member.read(id, options);
+      const trade = (lastRead = await member.read(id, options));
       return { receipt: trade.receipt, body: encode(trade.body), author: member.roster?.nameOf(trade.author) };
   }
   throw new Error(`no such verb: ${verb}`);

@@ -3,10 +3,13 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import { RetryBudget } from "../src/budget.js";
+import { RESERVE, RetryBudget } from "../src/budget.js";
+import type { Committees } from "../src/committees.js";
 import { Failover } from "../src/failover.js";
 import type { Gateway } from "../src/gateway.js";
+import { Hints } from "../src/notice.js";
 import { Race } from "../src/race.js";
+import { AGAIN } from "../src/standing.js";
 import { range, SealedError } from "../src/wire.js";
 
 const USUAL_MS = 300;
@@ -97,8 +100,6 @@ test("after a shed, a slow call does not take up the only room", async (t) => {
     gateway > 0 ? shed("unavailable", 30_000) : ++turn === 2 ? shed("overloaded", 50) : after(turn === 1 ? 8000 : USUAL_MS);
   const { attempts } = await simulate(t, [0, 100], serve);
   const retry = attempts.filter(({ gateway }) => gateway === 0)[2];
-  // Only this symptom is expected to fail, and only some orders of the gateways show it. See journal/open-finds.md.
-  if (retry.at >= 8000) t.todo("a call with no token does not return to the only gateway that is up");
   assert.ok(retry.at < 1500, `it was tried again at ${retry.at} ms`);
 });
 
@@ -125,4 +126,32 @@ test("a gateway that failed is avoided for ten seconds only", async (t) => {
     return range(200).some(() => failover.preferred()[0] === failed);
   };
   assert.deepEqual([leads(9000), leads(11_000)], [false, true]);
+});
+
+test("a liar that names one committee at a time holds no call", async (t) => {
+  const { codes, slowestMs } = await simulate(t, every(20_000, 30), (gateway) =>
+    gateway === 0 ? after(350).then(() => Promise.reject(AGAIN)) : after(USUAL_MS),
+  );
+  assert.deepEqual(codes, succeeded);
+  assert.ok(slowestMs <= 2 * 350 + USUAL_MS + 5 * TICK_MS, `the slowest took ${slowestMs} ms`);
+});
+
+test("two liars that are a little slower each time get few of the calls", async (t) => {
+  let held = 0;
+  const { attempts } = await simulate(t, every(1000, 300), (gateway) => after(gateway < 2 ? Math.min(300 * 1.03 ** held++, 900) : 100));
+  const lost = attempts.filter(({ gateway, at }) => gateway < 2 && at >= 200_000).length;
+  assert.ok(lost <= 30, `they got ${lost} attempts of the last 100 calls`);
+});
+
+test("false notices take one token in an epoch", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => 0);
+  const budget = new RetryBudget(5000);
+  const hints = new Hints({ latest: { epoch: 1 } } as Committees, budget);
+  for (const _ of range(5)) {
+    hints.heed(1, () => assert.fail("there is no hint"));
+    t.mock.timers.tick(TICK_MS);
+    await settle();
+  }
+  assert.equal(budget.balance(0), RESERVE - 1);
 });

@@ -46,6 +46,12 @@ func (r *Roster) vouchedFor(v *ledger.Verifier, named ledger.RosterRef) bool {
 // Disowned is that of the head's roster.
 func (h *Head) Disowned(v *ledger.Verifier) bool { return h.roster.Disowned(v) }
 
+// Unconfirmed reports whether the head's signers are heirs of whose transfer v has not heard. A later committee may confirm it.
+func (h *Head) Unconfirmed(v *ledger.Verifier) bool {
+	_, retired := v.Retirement(h.roster.Succession)
+	return !retired && !v.Confirms(h.roster.Succession)
+}
+
 // MaySpeak reports whether the head's roster may turn out to speak for a named one.
 func (h *Head) MaySpeak(v *ledger.Verifier, named ledger.RosterRef) bool {
 	return (h.Ref() == named || h.roster.Number > named.Number) && h.roster.vouchedFor(v, named)
