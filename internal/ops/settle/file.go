@@ -21,7 +21,7 @@ type File struct {
 
 	// Skipped is the positions before Last that it lacks, in order. Those of other shards may be among them.
 	Skipped []client.Span
-	// Lost is the positions that it has as written off, from the one that it was opened for.
+	// Lost is the positions that it has as written off, from the one that it was opened for. Merge adds to it.
 	Lost []client.Span
 
 	file   *os.File
@@ -102,6 +102,9 @@ func (f *File) check() error {
 	}
 	if err != nil {
 		return err
+	}
+	if !f.origin.known() && (t.header == csvShardHeader || t.head.known()) {
+		f.err = code.BadConfig.Errorf("out: %s is the file of a shard; give the --shard that it was begun with, or choose a new file", f.file.Name())
 	}
 	field, _, whole := bytes.Cut(t.tail, []byte(","))
 	if position, err := strconv.ParseUint(string(f.format.valueOf(field)), 10, 64); whole && err == nil && position < f.from {

@@ -52,7 +52,7 @@ func (f *File) interleave(ctx context.Context, out *bufio.Writer, inputs []*inpu
 				return next, code.BadConfig.Errorf("%s and %s have different trades at position %d, so they are not of one ledger", first.file.Name(), in.file.Name(), next)
 			case in.head.Time.Before(taken.Time):
 				return next, code.BadConfig.Errorf("%s: its trade %d is older than the one before, so the files are not of one ledger", in.file.Name(), next)
-			case first == nil:
+			case first == nil, taken.Lost && !in.head.Lost: // it was recovered before this file was made
 				first, taken = in, in.head
 				line = f.format.finish(append(line[:0], in.line[:taken.trade]...), Origin{}, f.count+1)
 			}
@@ -67,6 +67,9 @@ func (f *File) interleave(ctx context.Context, out *bufio.Writer, inputs []*inpu
 			return next, err
 		}
 		f.count++
+		if taken.Lost {
+			f.noteLost(next)
+		}
 	}
 	return next, ctx.Err()
 }
@@ -148,7 +151,19 @@ func (f *File) checkPast(in *input) error {
 			return fmt.Errorf("it holds position %d, which %s has gone past; merge into a new file, or leave that out with a higher --from", in.head.Position, f.file.Name())
 		}
 	}
-	return nil
+	return f.checkRecovered(in)
+}
+
+// checkRecovered fails if an input holds a trade that f has as written off.
+func (f *File) checkRecovered(in *input) (err error) {
+	for i := 0; err == nil && i < len(f.Lost); i++ {
+		for err = in.seek(f.Lost[i].First); err == nil && in.line != nil && in.head.Position <= f.Lost[i].Last; err = in.advance() {
+			if !in.head.Lost {
+				return fmt.Errorf("it holds trade %d, which %s has as written off; merge into a new file, or leave that out with a higher --from", in.head.Position, f.file.Name())
+			}
+		}
+	}
+	return err
 }
 
 func (f *File) checkLedgers(inputs []*input) error {

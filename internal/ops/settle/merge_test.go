@@ -35,7 +35,8 @@ func settleShardOf(t testing.TB, ledger digest.Hash, dir string, format settle.F
 	}
 	for _, trade := range list {
 		if trade.Position > f.Last.Position && shard.Has(trade.Position) {
-			err = errors.Join(err, f.Write(trade, deal.Verdict{Verdict: energy.Verdict{Kind: energy.KindOther}}))
+			kind := map[bool]energy.Kind{false: energy.KindOther, true: energy.KindWrittenOff}[trade.WrittenOff]
+			err = errors.Join(err, f.Write(trade, deal.Verdict{Verdict: energy.Verdict{Kind: kind}}))
 		}
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
