@@ -26,6 +26,7 @@ type narrowSite struct {
 	pipes    map[string]*pipeListener
 
 	rate    atomic.Int64 // in bytes a second, or zero for no limit
+	upward  bool         // the link is as narrow towards the gateways
 	carried atomic.Int64
 	mu      sync.Mutex
 	free    time.Time // when the link will have sent what it has been given
@@ -106,7 +107,11 @@ func (s *narrowSite) dial(ctx context.Context, address string) (net.Conn, error)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	go carry(up, down, func(int) time.Duration { return 0 })
+	if s.upward {
+		go carry(up, down, s.book)
+	} else {
+		go carry(up, down, func(int) time.Duration { return 0 })
+	}
 	if rate := s.pipes[address].drip; rate > 0 {
 		go carry(down, up, func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(rate) })
 	} else {

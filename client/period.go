@@ -36,6 +36,9 @@ func (m *Member) SettleRange(ctx context.Context, r Range) iter.Seq2[*Trade, err
 		for again := err == nil; again; again = err == errRegranted || err == errEndFound {
 			err = s.runToEnd(ctx, func(t *Trade) bool { return yield(t, nil) })
 		}
+		if err == nil && r.To > 0 && !s.done() {
+			err = code.Unavailable.Errorf("the ledger ends before --to; add --follow to wait for the rest")
+		}
 		if err == nil && s.yielded == 0 && len(s.passed) > 0 {
 			err = s.notAuthorized(s.from)
 		}
@@ -45,25 +48,60 @@ func (m *Member) SettleRange(ctx context.Context, r Range) iter.Seq2[*Trade, err
 	}
 }
 
-func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error) {
-	from := max(r.From, 1)
-	if !r.Since.IsZero() {
-		first, err := m.PositionAt(ctx, r.Since)
-		if err != nil {
-			return nil, err
+// StartOf returns the first position of a range, or that the range is empty. One that ends where the ledger does
+// is empty if no block is dated Since or later, so it asks for no such block. Any other waits and fails as PositionAt does.
+func (m *Member) StartOf(ctx context.Context, r Range) (first uint64, empty bool, err error) {
+	var tip *ledger.Header
+	switch {
+	case r.Since.IsZero():
+		return max(r.From, 1), false, nil
+	case r.Follow || r.To > 0 || !r.Until.IsZero():
+		tip, err = m.datedBlock(ctx, r.Since, m.witness(r))
+	default:
+		tip, err = withQuorum(ctx, m, m.witness(r))
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	if blockTime(tip).Before(r.Since) {
+		return max(r.From, tip.End()), true, nil
+	}
+	first, err = m.search(ctx, r.Since, tip)
+	return max(r.From, first), false, err
+}
+
+// witness returns an attempt that proves the tip. Without a quorum, any sealed block from the range's start on will do.
+func (m *Member) witness(r Range) func(context.Context, *gateway) (*ledger.Header, error) {
+	return func(ctx context.Context, g *gateway) (*ledger.Header, error) {
+		tip, err := m.proveTip(ctx, g)
+		if !errors.Is(err, code.Unconfirmed) {
+			return tip, err
 		}
-		from = max(from, first)
+		if _, latest, _ := m.registry(ctx, g, new(ledger.Header)); latest != nil && !blockTime(latest).Before(r.Since) {
+			return latest, nil
+		}
+		return nil, m.outlasting(r.Follow, err)
+	}
+}
+
+func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error) {
+	from, empty, err := m.StartOf(ctx, r)
+	if err != nil {
+		return nil, err
 	}
 	if r.To > 0 && !r.Follow {
 		end, err := m.End(ctx)
-		if err != nil {
-			return nil, err
+		if err == nil && end <= r.To {
+			err = code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
 		}
-		if end <= r.To {
-			return nil, code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
+		if err != nil && !errors.Is(err, code.Unconfirmed) { // without a quorum, the blocks themselves may show that it has not
+			return nil, err
 		}
 	}
 	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut}
+	if empty {
+		s.last = from - 1
+	}
 	if r.Last >= from {
 		s.from, s.next, s.yielded = r.Last, r.Last+1, r.Last
 		for _, gap := range r.Skipped {

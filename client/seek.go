@@ -18,6 +18,11 @@ func (m *Member) PositionAt(ctx context.Context, t time.Time) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return m.search(ctx, t, late)
+}
+
+// search returns the first position of the blocks that are dated t or later, given one of them.
+func (m *Member) search(ctx context.Context, t time.Time, late *ledger.Header) (uint64, error) {
 	// Blocks' times never fall. The search goes back from the tip in steps that double, and then bisects.
 	sitting := late.Epoch
 	for early, step := uint64(0), uint64(1); late.Height-early > 1 && late.First > 1; step = min(2*step, late.Height) {
@@ -57,11 +62,16 @@ func (m *Member) EndAfter(ctx context.Context, t time.Time) (uint64, error) {
 
 // datedTip returns a proven tip that is dated t or later.
 func (m *Member) datedTip(ctx context.Context, t time.Time) (*ledger.Header, error) {
+	return m.datedBlock(ctx, t, m.proveTip)
+}
+
+// datedBlock repeats an attempt to get a late block's header, until that is dated t or later.
+func (m *Member) datedBlock(ctx context.Context, t time.Time, latest func(context.Context, *gateway) (*ledger.Header, error)) (*ledger.Header, error) {
 	waiting, stop := m.timed(ctx)
 	defer stop()
 	patience := m.ledger.options.Patience
 	for turn, pause := 0, patience/32; ; turn, pause = turn+1, min(2*pause, patience) {
-		tip, err := withQuorum(ctx, m, m.proveTip)
+		tip, err := withQuorum(ctx, m, latest)
 		if err != nil || !blockTime(tip).Before(t) {
 			return tip, err
 		}

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 func TestARecentTimeNeedsNoOldBlock(t *testing.T) {
@@ -37,4 +40,53 @@ func TestARecentTimeNeedsNoOldBlock(t *testing.T) {
 			t.Fatalf("the time of position %d gives %d: %v", h.First, got, err)
 		}
 	}
+}
+
+// The fake gateways, like those of earlier builds, get no block sealed on request.
+func TestARangeWithNoEndNeedsNoBlockAfterItsStart(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	_, b := g.Trade(2, 100)
+	m, sealed := g.member(settlementSeed), time.UnixMilli(int64(b.Header.TimeMs))
+	for since, want := range map[time.Time]int{sealed: 2, sealed.Add(time.Millisecond): 0} {
+		for _, err := range m.SettleRange(within(t, ample), client.Range{Since: since}) {
+			g.must(err)
+			want--
+		}
+		if want != 0 {
+			t.Errorf("%d trades are missing since %v", want, since)
+		}
+	}
+}
+
+func TestARangeNeedsNoQuorumForTheTradesThatAreSealed(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	_, b := g.Trade(3, 100)
+	g.Break(readtest.Faults{Down: 0b11})
+	m, sealed := g.member(settlementSeed), time.UnixMilli(int64(b.Header.TimeMs))
+	for _, r := range []client.Range{{To: 2}, {Since: sealed, To: 2, Follow: true}} {
+		count := 0
+		for _, err := range m.SettleRange(within(t, ample), r) {
+			g.must(err)
+			count++
+		}
+		if count != 2 {
+			t.Errorf("%+v has %d trades", r, count)
+		}
+	}
+}
+
+func TestAPeriodEndsOnAnIdleLedgerOfAnEarlierBuild(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 449, `seals no block while it is idle`, func(t *testing.T) {
+		simulate(t, 1, func(t *testing.T, s *narrowSite) {
+			_, b := s.Trade(1, 100)
+			until := time.UnixMilli(int64(b.Header.TimeMs) + 1)
+			time.Sleep(time.Until(until))
+			if _, err := s.member(t, readtest.Settlement).EndAfter(t.Context(), until); err != nil {
+				t.Error(err)
+			}
+		})
+	})
 }

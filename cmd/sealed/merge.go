@@ -25,6 +25,7 @@ func (c *mergeCommand) Run(ctx context.Context) error {
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
+	nameLost(f.Lost)
 	fmt.Fprintf(os.Stderr, "Stopped before position %d, which none of the files holds yet.\n", next)
 	return nil
 }

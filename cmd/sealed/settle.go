@@ -115,12 +115,13 @@ func (c *settleCommand) Validate() error {
 func (c *settleCommand) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
 		member = member.WithShard(c.Shard)
-		if !c.Since.IsZero() { // the file must know the first position before it is touched
-			first, err := member.PositionAt(ctx, c.Since)
-			if err != nil {
-				return err
-			}
-			c.From = max(c.From, first)
+		first, empty, err := member.StartOf(ctx, c.selection()) // the file must know that before it is touched
+		if err != nil {
+			return err
+		}
+		c.From = first
+		if !empty {
+			c.Since = time.Time{} // the position says it all
 		}
 		origin := settle.Origin{Shard: c.Shard, Ledger: member.Ledger().ID()}
 		if c.Out == "" {
@@ -144,7 +145,7 @@ func (c *settleCommand) resume(ctx context.Context, member *client.Member, f *se
 		return err
 	}
 	err := f.CheckLost(func(lost client.Span) iter.Seq2[*client.Trade, error] {
-		return member.SettleRange(ctx, client.Range{From: lost.First, To: lost.Last, Follow: c.Follow})
+		return member.WithTimeout(c.Timeout).SettleRange(ctx, client.Range{From: lost.First, To: lost.Last, Follow: true}) // which needs no quorum
 	})
 	if err != nil {
 		return err
@@ -155,7 +156,7 @@ func (c *settleCommand) resume(ctx context.Context, member *client.Member, f *se
 }
 
 func (c *settleCommand) selection() client.Range {
-	return client.Range{From: c.From, To: *cmp.Or(c.To, new(uint64)), Until: c.Until, Follow: c.Follow}
+	return client.Range{From: c.From, To: *cmp.Or(c.To, new(uint64)), Since: c.Since, Until: c.Until, Follow: c.Follow}
 }
 
 // stopped returns the error of a run that did not reach an end. uncovered is the position from which it has left out every trade, or zero.
@@ -191,11 +192,7 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 		bar = cli.NewProgress("trades", func() uint64 { return max(claimedTrades(ctx, member.Ledger())+1, from) - from })
 	}
 	defer bar.Close()
-	defer func() {
-		if len(lost) > 0 {
-			fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
-		}
-	}()
+	defer func() { nameLost(lost) }()
 	var uncovered uint64
 	r.LeftOut = func(position uint64) {
 		uncovered = position
@@ -219,6 +216,12 @@ func (c *settleCommand) write(ctx context.Context, member *client.Member, w *set
 		bar.Set(t.Position + 1 - from)
 	}
 	return nil
+}
+
+func nameLost(lost ledger.Spans) {
+	if len(lost) > 0 {
+		fmt.Fprintf(os.Stderr, "The trades at positions %v could not be rebuilt, and the authority has written them off. Their lines have the kind %s.\n", lost, energy.KindWrittenOff)
+	}
 }
 
 // judge returns a trade's verdict, and first fetches the roster that this takes.

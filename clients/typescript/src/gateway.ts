@@ -11,6 +11,9 @@ import type { Keys } from "./share.js";
 import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION } from "./wire.js";
 
 const CALL_TIMEOUT_MS = 15_000;
+
+// A split above this size has twice the time. Its hedges may be sharing a narrow link with it.
+const LARGE_SPLIT_BYTES = 32 << 10;
 const MAX_RESPONSE_BYTES = 32 << 20;
 // An empty item takes two bytes in a response and a hundred in memory, so its size alone bounds too little.
 const MAX_FIELDS = 1 << 15;
@@ -87,7 +90,8 @@ export class Gateway {
       gateway: this.name,
       signal,
       checkTime,
-      submit: call(submit),
+      submit: (request: Parameters<typeof submit>[0]) =>
+        call(submit)(request, CALL_TIMEOUT_MS * ((request.split?.length ?? 0) > LARGE_SPLIT_BYTES ? 2 : 1)),
       lookup: call(lookup),
       committee: large(committee),
       blocks: large(blocks),
