@@ -3,9 +3,12 @@
 package client_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
@@ -53,13 +56,21 @@ func TestTypeScriptBelievesNoCommitteeThatAPagePassesOver(t *testing.T) {
 	t.Parallel()
 	s, thief, early := newRobbedSite(t)
 	id := thief.passesOverItsForgery(t, s, early)
-	ts, lookup := newScript(t), request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
-	// The first attempt fails as stale_committee, and on a busy machine the time may run out before the second has ended.
-	for got := (reply{}); thief.count(reads) == 0 || got.Code != code.Unavailable; {
-		got = ts.call(lookup)
-		if got.Code != code.Unavailable && got.Code != code.StaleCommittee {
-			t.Fatalf("the look-up of a forged trade gave %q: %s", got.Code, got.Message)
+	// The first attempt fails as stale_committee. The call is stopped once a later one has failed to have the forgery confirmed.
+	stop, ctx := filepath.Join(t.TempDir(), "stop"), t.Context()
+	go func() {
+		await := func(procedure string, above int) {
+			for thief.count(procedure) <= above && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
 		}
+		await(reads, 0)
+		await(api.GatewayServiceLookupProcedure, thief.count(api.GatewayServiceLookupProcedure))
+		os.WriteFile(stop, nil, 0o600)
+	}()
+	newScript(t).expect(code.Unavailable, request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 300_000, StopFile: stop})
+	if thief.count(reads) == 0 {
+		t.Error("the dealers were not asked")
 	}
 }
 

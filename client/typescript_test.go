@@ -50,6 +50,8 @@ type script struct {
 }
 
 type request struct {
+	StopFile string `json:"stopFile,omitempty"` // whose making aborts the call
+
 	Profile    string          `json:"profile"`
 	Verb       string          `json:"verb"`
 	To         string          `json:"to,omitempty"`

@@ -1,6 +1,6 @@
 // Does what the Go tests in client/typescript_test.go ask: a line of JSON in, a line out.
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type Member, PendingError, SealedError, verifyReceipt } from "../src/index.js";
 import { openProfile } from "../src/node.js";
@@ -42,9 +42,12 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
-  const reply = await perform(JSON.parse(line)).catch((err) => {
+  const [{ stopFile, ...request }, stop] = [JSON.parse(line), new AbortController()];
+  const watch = stopFile && setInterval(() => existsSync(stopFile) && stop.abort(), 10);
+  const reply = await perform({ ...request, signal: stopFile && stop.signal }).catch((err) => {
     if (!(err instanceof SealedError)) throw err;
     return { code: err.code, message: err.message, draft: err instanceof PendingError ? encode(err.draft) : undefined };
   });
+  clearInterval(watch);
   console.log(JSON.stringify(reply));
 }
