@@ -115,11 +115,36 @@ func TestATradeThatReturnsChangesNoClosedPeriodInSilence(t *testing.T) {
 	g.must(errors.Join(b.Follow(ctx, losingAll{m}), b.RetryLost(ctx, m), b.Close()))
 	contact, _ := g.runOfficeOn(path)
 	o, p := office.New(m, contact), someDay
-	for accounted, want := range [][2]error{{nil, client.ErrWrittenOff}, {client.ErrWrittenOff, nil}} {
+	for _, c := range []struct {
+		accounted   uint64
+		whole       bool
+		summary     office.Summary
+		corrections error
+	}{
+		{1, false, office.Summary{AsOf: 1, Lost: 1, Returned: 1}, nil}, // as it was closed
+		{0, true, office.Summary{AsOf: 1, Recovered: 1}, nil},
+		{0, false, office.Summary{AsOf: 1, Recovered: 1}, client.ErrWrittenOff},
+	} {
+		p.AsOf, p.AccountedFor, p.ClosedWhole = 1, c.accounted, c.whole
+		summary, err := o.Statement(ctx, p, nil)
+		if corrections := o.Corrections(ctx, p, nil); err != nil || *summary != c.summary || !errors.Is(corrections, c.corrections) {
+			t.Errorf("for %+v, the statement ends with %+v and %v, and the corrections with %v", c, summary, err, corrections)
+		}
+	}
+}
+
+func TestAnOfficeThatWasFilledAgainPassesNoChangedPeriodForTheClosedOne(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(2, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
+	contact, _ := g.runOffice()
+	ctx, o, p := within(t, ample), office.New(g.member(settlementSeed), contact), someDay
+	for accounted, want := range []error{nil, client.ErrWrittenOff} {
 		p.AsOf, p.AccountedFor = 1, uint64(accounted)
-		_, err := o.Statement(ctx, p, nil)
-		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want[0]) || !errors.Is(corrections, want[1]) {
-			t.Errorf("with %d accounted for, the statement ends with %v, and the corrections with %v", accounted, err, corrections)
+		summary, err := o.Statement(ctx, p, nil)
+		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want) || !errors.Is(corrections, want) || summary.Spared != 1 {
+			t.Errorf("with %d accounted for, the statement ends with %+v and %v, and the corrections with %v", accounted, summary, err, corrections)
 		}
 	}
 }

@@ -21,7 +21,7 @@ The sums' total is checked at the start only. So rows that vanish together with 
 ## The migration
 
 Computing checksums from the old rows would take a minute, and would vouch for any damage in them. Dropping the tables would lose users' views and privileges, and the only copy of a trade that has been written off since.
-So the columns are added in place, and the office replaces each row as it reads the ledger again, and answers once that is done, which needs the archives. A second office can answer meanwhile.
+So the columns are added in place, and the office replaces each row as it reads the ledger again, and confirms answers once that is done, which needs the archives. Until then it [gives them unconfirmed](bugs/448-an-upgraded-office-answers-nothing.md).
 
 The first form billed a lost trade from its old row. A tester flipped a bit in one, and got a wrong bill with a sound checksum. Such rows now move to `unproven_` tables, and the trade counts as written off.
 The same tester left an old office running beside the migration, on PostgreSQL. Its rows were taken, with a checksum of 0 by default, so that default is dropped.
@@ -38,5 +38,14 @@ One run of each, with a million deals of 40,000 members, on three cores that Pos
 | One inbox | 3 ms | 6 ms | 30 ms | 29 ms |
 
 With 600,000 deals PostgreSQL stored 24,400 a second before and 19,800 after. The first guess was that the members' sums cost most of that. Commits four times as large, which write them a quarter as often, gave 22,300, so they are about half. That was not kept, for its memory.
+
+`COPY` later won that back ([450](bugs/450-proofs-slowed-the-office.md)). These are from the same test on four shared cores of a machine whose load average was over 100, so they compare only with each other.
+
+| PostgreSQL, deals a second | e4252846, two runs | With proofs | With proofs and `COPY`, two runs |
+|---|---|---|---|
+| Stored | 20,500, 22,900 | 15,300 | 27,100, 27,800 |
+| The same, with their signatures checked | 17,200, 19,200 | 13,800 | 18,800, 21,100 |
+
+SQLite is unchanged, and ten million deals have not been timed since e4252846.
 
 Of 4,000 bits flipped in a SQLite file, one at a time, none gave a wrong answer (`-run Flipped -flips 4000`).

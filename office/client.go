@@ -41,6 +41,8 @@ type Contact struct {
 type Client struct {
 	// Wait is how long a call waits for an office that is behind the ledger, or silent. It starts at 30 seconds.
 	Wait time.Duration
+	// OnGap, unless nil, is told of any gap, before an inbox yields its first trade.
+	OnGap func(Gap)
 
 	member  *client.Member
 	contact Contact

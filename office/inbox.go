@@ -1,6 +1,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -42,6 +43,12 @@ type Links struct {
 	EndedBy uint64 `json:"ended_by,omitzero"` // the position that cancelled or voided it
 }
 
+// A Gap is what a caller that goes by a cursor may be missing, since the office cannot tell the parties of a trade that it has not read.
+type Gap struct {
+	// Returned has the member's trades before the cursor that were recovered only once the office had reached it. Ask again from before them.
+	Returned []uint64 `json:"returned,omitempty"`
+}
+
 // An Item is an entry whose trade the member has rebuilt from the ledger, and judged.
 type Item struct {
 	deal.Record
@@ -52,10 +59,18 @@ type Item struct {
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
 		request, err := newRequest(ctx, c, q, q.Until)
+		var doubt error // of any page, which ends the sequence
 		for err == nil {
 			var page []Entry
-			page, err = c.nextPage(ctx, request)
-			if err == nil && (!yield(page, nil) || len(page) < officeapi.InboxPage) {
+			page, err = c.nextPage(ctx, request, request.Query.After == q.After)
+			answered := err == nil || len(page) > 0 && errors.Is(err, client.ErrUnconfirmed) // by an office that is being upgraded
+			if answered && !yield(page, nil) {
+				return
+			}
+			doubt = cmp.Or(err, doubt)
+			if answered && len(page) == officeapi.InboxPage {
+				err = nil
+			} else if err = doubt; err == nil {
 				return
 			}
 		}
@@ -64,9 +79,9 @@ func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 }
 
 // nextPage moves the request's cursor past the page that it returns.
-func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]) (page []Entry, err error) {
+func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query], first bool) (page []Entry, err error) {
 	q := &request.Query
-	_, err = call[struct{}](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
+	gap, err := call[Gap](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
 		inTime := !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until))
 		if e.Position <= q.After || e.Position > request.Through || !inTime || len(page) == officeapi.InboxPage {
 			return ErrBadInbox.Errorf("the office lists position %d out of order, or outside what was asked for", e.Position)
@@ -74,6 +89,9 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 		page, q.After = append(page, *e), e.Position
 		return nil
 	})
+	if err == nil && c.OnGap != nil && first && len(gap.Returned) > 0 {
+		c.OnGap(*gap)
+	}
 	return page, err
 }
 

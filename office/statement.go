@@ -3,6 +3,7 @@ package office
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -26,8 +27,10 @@ type Period struct {
 	AsOf uint64 `json:"as_of,omitzero"`
 	// Member keeps to one member's lines. A member may ask for its own. All else takes grants that cover the whole ledger.
 	Member string `json:"member,omitempty"`
-	// AccountedFor is how many written-off trades the caller has settled by other means.
+	// AccountedFor is how many written-off trades the caller has settled by other means. To repeat a statement, repeat this with its AsOf.
 	AccountedFor uint64 `json:"-"`
+	// ClosedWhole says that AccountedFor was zero when the period was closed. Only Corrections may ask for that.
+	ClosedWhole bool `json:"-"`
 }
 
 // Days returns the period of so many months and days, from a midnight in a time zone.
@@ -82,11 +85,13 @@ type Line struct {
 type Summary struct {
 	AsOf        uint64 `json:"as_of"`
 	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
-	Lost        uint64 `json:"lost"`        // trades that are written off; with any, the statement may be short
+	Lost        uint64 `json:"lost"`        // trades that were written off at AsOf; with any, the statement may be short
 	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period's deals
 
 	LostSince     uint64 `json:"lost_since,omitzero"`      // trades after AsOf that are written off; with any, the corrections may be short
-	Recovered     uint64 `json:"recovered,omitzero"`       // trades up to a given AsOf that were written off then, and count now
+	Recovered     uint64 `json:"recovered,omitzero"`       // trades that count, and were recovered while the office stood at a given AsOf
+	Returned      uint64 `json:"returned,omitzero"`        // those of Lost that have been recovered since, and so are among the corrections
+	Spared        uint64 `json:"-"`                        // trades up to a given AsOf that count although they are written off, by the ledger's own word
 	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
 }
 
@@ -105,7 +110,7 @@ type Correction struct {
 // no error. If more trades are lost than are accounted for, that is client.ErrWrittenOff, which
 // comes with the Summary. So it is if a closed period has gained trades that were accounted for. The sums are the office's word: see docs/billing.md.
 func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error) (*Summary, error) {
-	summary, err := callPeriod[Summary](ctx, c, officeapi.StatementPath, p, func(l *Line) error {
+	summary, err := callPeriod(ctx, c, officeapi.StatementPath, p, func(l *Line) error {
 		if err := checkNames(l.Member); err != nil {
 			return err
 		}
@@ -115,15 +120,24 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 	if err == nil && summary.Lost > p.AccountedFor {
 		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists", summary.Lost)
 	}
-	if err == nil && summary.Recovered > 0 && p.AccountedFor > summary.Lost {
-		err = client.ErrWrittenOff.Errorf("this is not the statement that was closed: it includes %d trades that were written off then, and that you have accounted for by other means", summary.Recovered)
+	if err == nil {
+		err = summary.checkAccounted(p, summary.Lost)
 	}
 	return summary, err
 }
 
+// checkAccounted fails if the caller has accounted for trades that count. An office that was filled again does not know when they returned.
+func (s *Summary) checkAccounted(p Period, lost uint64) error {
+	if s.Spared == 0 || p.AccountedFor <= lost {
+		return nil
+	}
+	return client.ErrWrittenOff.Errorf("you have accounted for %d trades, but this office lacks only %d; a period that was closed without the others is not repeated or corrected, "+
+		"so compare it with a statement that has them (--lost %d)", p.AccountedFor, lost, s.Lost)
+}
+
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
-// If a later trade is written off, or an earlier one is recovered, the error is client.ErrWrittenOff, unless
-// those and all other write-offs are accounted for.
+// If a later trade is written off, the error is client.ErrWrittenOff, unless that and all other write-offs are accounted for.
+// So it is if a trade was recovered at that very position, and the period does not say whether it was closed before.
 func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
 	_, err := c.Review(ctx, p, each)
 	return err
@@ -131,18 +145,20 @@ func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correctio
 
 // Review is Corrections, and also returns the Summary that a statement would have. That comes with client.ErrWrittenOff too.
 func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) error) (*Summary, error) {
-	summary, err := callPeriod[Summary](ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
+	summary, err := callPeriod(ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
 		if err := checkNames(change.Seller, change.Buyer, string(change.Kind)); err != nil {
 			return err
 		}
 		return each(change)
 	})
 	switch {
-	case err != nil || summary.Lost+summary.LostSince+summary.Recovered <= p.AccountedFor:
-	case summary.LostSince > 0:
+	case err != nil:
+	case summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor:
 		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists", summary.LostSince, summary.AsOf)
-	case summary.Recovered > 0:
-		err = client.ErrWrittenOff.Errorf("these corrections lack %d trades that were written off at position %d, and have been recovered since", summary.Recovered, summary.AsOf)
+	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
+		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
+	default:
+		err = summary.checkAccounted(p, summary.Lost+summary.LostSince)
 	}
 	return summary, err
 }
@@ -158,7 +174,7 @@ func checkNames(names ...string) (err error) {
 	return nil
 }
 
-func callPeriod[End, Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*End, error) {
+func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*Summary, error) {
 	if err := p.Check(); err != nil {
 		return nil, err
 	}
@@ -169,5 +185,17 @@ func callPeriod[End, Item any](ctx context.Context, c *Client, path string, p Pe
 	}
 	secret, _ := c.member.Keys().GrantKey()
 	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
-	return call[End](ctx, c, path, request, each)
+	summary, err := call[Summary](ctx, c, fmt.Sprint(path, "?", officeapi.AccountedFor, "=", p.AccountedFor), request, each)
+	if err != nil || p.AsOf == 0 {
+		return summary, err
+	}
+	spans, err := c.member.WrittenOff(ctx)
+	var writtenOff uint64
+	for _, span := range spans {
+		if span.First <= p.AsOf {
+			writtenOff += min(span.Last, p.AsOf) - span.First + 1
+		}
+	}
+	summary.Spared = writtenOff - min(writtenOff, summary.Lost)
+	return summary, err
 }

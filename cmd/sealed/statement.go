@@ -23,7 +23,7 @@ type statementCommand struct {
 	Interval time.Duration `placeholder:"15m" help:"Print a line for each such interval."`
 	Member   string        `placeholder:"NAME" help:"Keep to one member. A member needs no grant to name itself."`
 	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
-	Lost     uint64        `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails."`
+	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails."`
 
 	// Corrections gives what must be billed again after a month was closed. It is off because it takes the place
 	// of the totals. Turn it on when a statement reports corrections. It only chooses the output; see journal/office.md.
@@ -44,7 +44,10 @@ func (c *statementCommand) period() (p office.Period, err error) {
 		return p, fmt.Errorf("%s: %q is not a date in the form %s", flag, text, layout)
 	}
 	p = office.Days(first, months, days, zone)
-	p.Interval, p.Member, p.AccountedFor = c.Interval, c.Member, c.Lost
+	p.Interval, p.Member = c.Interval, c.Member
+	if c.Lost != nil {
+		p.AccountedFor, p.ClosedWhole = *c.Lost, *c.Lost == 0
+	}
 	if c.AsOf != nil {
 		p.AsOf = *c.AsOf
 	}
@@ -76,7 +79,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	return c.withOffice(func(o *office.Client) error {
 		summary, err := print(ctx, o, p)
 		if summary != nil {
-			c.report(summary)
+			c.report(summary, p.AccountedFor)
 		}
 		return err
 	})
@@ -99,20 +102,21 @@ func (c *statementCommand) printCorrections(ctx context.Context, o *office.Clien
 	return summary, out.close(err)
 }
 
-func (c *statementCommand) report(s *office.Summary) {
+func (c *statementCommand) report(s *office.Summary, accountedFor uint64) {
 	say := func(when bool, format string, args ...any) {
 		if when {
 			fmt.Fprintf(os.Stderr, format+"\n", args...)
 		}
 	}
-	totals, lost := !c.Corrections, s.Lost+s.LostSince+s.Recovered
+	totals, lost := !c.Corrections, s.Lost+s.LostSince
 	say(totals, "As of position %d. Trades refused up to there: %d.", s.AsOf, s.Refused)
 	say(totals && s.Corrections > 0, "Corrections since then: %d. --corrections lists them.", s.Corrections)
 	say(s.OneSidedSince > 0, "Energy trades for this period since position %d: %d. They are no deals, and change the one_sided columns of a statement without --as-of.", s.AsOf, s.OneSidedSince)
 	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
 	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
-	say(s.Recovered > 0, "Trades recovered since position %d: %d. A statement as of there now includes them, and takes --lost %d. Corrections leave them out, and take --lost %d.", s.AsOf, s.Recovered, s.Lost, lost)
-	say(c.Lost > lost, "--lost is %d, but the trades written off are %d. One that has been recovered counts like any other, so do not bill it by hand too.", c.Lost, lost)
+	say(s.Returned > 0, "Trades that were written off at position %d, and have been recovered since: %d. They count in --corrections, so take back what you billed for them by hand.", s.AsOf, s.Returned)
+	say(s.Spared > 0, "Trades up to position %d that are written off, and that this office has all the same: %d. They count in the statement, and are no corrections.", s.AsOf, s.Spared)
+	say(accountedFor > lost, "--lost is %d, but the trades written off are %d. One that has been recovered counts like any other, so do not bill it by hand too.", accountedFor, lost)
 }
 
 // A table prints CSV, or JSON lines. It prints no header before it has a row or has succeeded, so a refusal leaves no file that looks whole.

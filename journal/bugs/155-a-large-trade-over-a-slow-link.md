@@ -4,7 +4,7 @@
 
 **Found by.** An independent tester of the clients, on real processes at 9bdd797.
 
-**In the end.** In both SDKs a read has as long as its gateway keeps sending. Copies still share the link, so it takes 33 s where one gateway takes 9. Nothing was changed for `submit`, which the README lists as a limit. The tests that were expected to fail pass, with their limits unchanged. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
+**In the end.** In both SDKs a read has as long as its gateway keeps sending. Copies still share the link, so it takes 33 s where one gateway takes 9. `submit` is [bug 458](458-a-large-trade-over-a-slow-uplink.md). The tests that were expected to fail pass, with their limits unchanged. [The journal](../streams-in-parts.md) has the figures, and the rest of this page is from before that.
 
 **How it showed.** Over a link of 64 kbit/s, with six gateways, `sealed read` of a 64 KB trade failed as `unavailable` after a minute in 3 runs of 3, and TypeScript's `read` in its one run. `submit` of that trade failed in 1 of 2. With one gateway a read took 9 to 12 s. At 128 kbit/s 1 read of 3 failed, and at 256 kbit/s none did. Nothing is lost.
 

@@ -12,6 +12,6 @@
 Listing them as corrections was rejected: on an idle ledger a position does not tell whether the month was closed before the return or after it.
 Each run of `settle --out` asks again for its file's written-off trades, names them, and fails if one has returned.
 
-**Cost.** Such a run takes the time of those failed reads. After a return, `--as-of` no longer repeats the statement that lacked the trade.
+**Cost.** Such a run takes the time of those failed reads. After a return, `--as-of` no longer repeated the statement that lacked the trade, until [446](446-as-of-did-not-repeat.md).
 
 **Test.** `TestATradeThatReturnsChangesNoClosedPeriodInSilence`, `TestAFileIsNotWholeOnceATradeThatItLacksReturns`.

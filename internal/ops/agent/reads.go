@@ -137,6 +137,8 @@ type InboxPage struct {
 	Items  []*office.Item `json:"items" nullable:"false"`
 	Cursor uint64         `json:"cursor" doc:"Give it as after, to go on."`
 	More   bool           `json:"more" doc:"The page was full, so more trades may follow. Large trades make short pages."`
+
+	Returned []uint64 `json:"returned,omitempty" doc:"Positions before the cursor whose trades were written off, and have been recovered. Ask again from before them."`
 }
 
 func (a *Agent) inbox(ctx context.Context, in *inboxInput) (*reply[InboxPage], error) {
@@ -146,6 +148,7 @@ func (a *Agent) inbox(ctx context.Context, in *inboxInput) (*reply[InboxPage], e
 	}
 	o.Wait = callTimeout / 2
 	page, size := InboxPage{Items: []*office.Item{}, Cursor: in.After}, 0
+	o.OnGap = func(gap office.Gap) { page.Returned = gap.Returned }
 	for item, err := range o.Inbox(ctx, office.Query{After: in.After, Since: in.Since, Until: in.Until}) {
 		if err != nil {
 			return nil, err

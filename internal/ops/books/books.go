@@ -10,6 +10,7 @@ package books
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
@@ -89,7 +90,9 @@ type Books struct {
 	writing   sync.Mutex
 	fault     atomic.Pointer[error]     // the first that was ErrUnsound
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe
-	unchecked uint64                    // the last position that had a row of version 1 when the books were opened
+	unchecked atomic.Uint64             // the head's, as of the last commit
+
+	readingAhead *semaphore.Weighted // a lock: see readAhead
 
 	mu       sync.Mutex
 	position uint64
@@ -101,7 +104,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
-	b := &Books{ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), advanced: make(chan struct{})}
+	b := &Books{ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
 	if err := b.connect(database); err != nil {
 		return nil, code.BadConfig.Errorf("database: %v", err)
 	}
@@ -185,8 +188,13 @@ func (b *Books) resume(ctx context.Context) error {
 		if err := v.checkHead(b.ledger[:], 0); err != nil {
 			return err
 		}
-		b.position, b.unchecked = uint64(v.head.position), uint64(v.head.unchecked)
-		return v.checkTotal()
+		b.position = uint64(v.head.position)
+		b.unchecked.Store(uint64(v.head.unchecked))
+		comebacks, err := v.comebacks()
+		if len(comebacks) > 0 {
+			b.returns.last.Store(comebacks[0].number)
+		}
+		return cmp.Or(err, v.checkTotal())
 	})
 }
 
@@ -237,9 +245,9 @@ func (b *Books) advance(position uint64) {
 
 // Await returns once the books hold every trade up to a position, and no row is unchecked.
 func (b *Books) Await(ctx context.Context, through uint64) error {
-	through = max(through, b.unchecked)
 	for {
 		position, advanced := b.watch()
+		through = max(through, b.unchecked.Load())
 		if position >= through {
 			return nil
 		}

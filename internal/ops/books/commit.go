@@ -25,7 +25,7 @@ type edit struct {
 func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	position := int64(b.Position())
+	position, unchecked := int64(b.Position()), int64(0)
 	err := b.transact(ctx, b.writer, maxSilence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], position); err != nil {
 			return err
@@ -37,10 +37,11 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 		if err := do(e); err != nil {
 			return err
 		}
-		position = e.head.position
+		position, unchecked = e.head.position, e.head.unchecked
 		return e.storeSums()
 	})
 	if err == nil {
+		b.unchecked.Store(uint64(unchecked))
 		b.advance(uint64(position))
 	}
 	return err
@@ -110,15 +111,21 @@ type knownVoids map[delivery]map[string][]void
 
 // add returns the position by which this void and another have told both parties, or zero if they have not.
 func (k knownVoids) add(v *view, sent void) (int64, error) {
-	ofDeal := k[sent.delivery]
-	if ofDeal == nil {
+	ofDeal, known := k[sent.delivery]
+	if !known {
 		ofDeal = make(map[string][]void)
 		k[sent.delivery] = ofDeal
-		var stored void
-		err := v.deliveredAt(&stored, sent.delivery, func() { ofDeal[string(stored.deal)] = append(ofDeal[string(stored.deal)], stored) })
-		if err != nil {
-			return 0, err
-		}
+	}
+	var stored void
+	var err error
+	keep := func() { ofDeal[string(stored.deal)] = append(ofDeal[string(stored.deal)], stored) }
+	if v.trusting { // unchecked voids have no delivery
+		_, err = v.rows(&stored, `deal = $1`, []any{sent.deal}, keep)
+	} else if !known {
+		err = v.deliveredAt(&stored, sent.delivery, keep)
+	}
+	if err != nil {
+		return 0, err
 	}
 	var bothTold int64
 	for _, other := range ofDeal[string(sent.deal)] {
@@ -133,11 +140,7 @@ func (k knownVoids) add(v *view, sent void) (int64, error) {
 // insert adds rows of one table, in order. In a table that has each deal once, a deal's first row stays.
 // Two indexes see to that, so that a deal counts once even if one of them is damaged.
 func (e *edit) insert(rows []row) error {
-	table, clause := rows[0].table(), ""
-	if table == "deals" || table == "endings" {
-		clause = " ON CONFLICT DO NOTHING"
-	}
-	added, err := e.insertMany(table, clause, len(rows), func(args []any, i int) []any { return appendValues(args, rows[i]) })
+	added, err := e.addRows(rows)
 	for i := 0; err == nil && i < len(rows); i++ {
 		if added == len(rows) {
 			e.count(rows[i], 1)
@@ -146,6 +149,18 @@ func (e *edit) insert(rows []row) error {
 		}
 	}
 	return err
+}
+
+// addRows returns how many of the rows their table has taken.
+func (v *view) addRows(rows []row) (added int, _ error) {
+	if v.dialect == postgres && len(rows) >= leastCopy {
+		return v.copyRows(rows)
+	}
+	clause := ""
+	if uniqueDeal(rows[0]) != nil {
+		clause = " ON CONFLICT DO NOTHING"
+	}
+	return v.insertMany(rows[0].table(), clause, len(rows), func(args []any, i int) []any { return appendValues(args, rows[i]) })
 }
 
 // sortOut counts those of some rows that their table has taken, and has each of the others meet the row that kept it out.
@@ -168,13 +183,9 @@ func (e *edit) sortOut(rows []row) error {
 // displace puts a deal's row in the place of the one that its table has, if that has a later position.
 // Only a trade that was written off and has returned can come before a row that is there already.
 func (e *edit) displace(r row) error {
-	var rival row
-	var id []byte
-	switch r := r.(type) {
-	case *sale:
-		rival, id = new(sale), r.deal
-	case *ending:
-		rival, id = new(ending), r.deal
+	rival, id := row(new(sale)), uniqueDeal(r)
+	if _, ends := r.(*ending); ends {
+		rival = new(ending)
 	}
 	reader := *e.view
 	reader.trusting = e.head.unchecked > 0

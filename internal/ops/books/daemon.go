@@ -54,9 +54,9 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		switch b := opened.Load(); {
 		case b == nil || !b.answering():
 			return []stall.Wait{{For: "database", Detail: "it does not answer, is being migrated, or another session holds the office's lock"}}
-		case b.Position() < b.unchecked:
+		case b.unchecked.Load() > 0:
 			next := b.Position() + 1
-			return []stall.Wait{{For: "trade", Item: next, Detail: fmt.Sprintf("the office answers once it has read the ledger again, and trade %d may be in an archive that is down", next)}}
+			return []stall.Wait{{For: "trade", Item: next, Detail: fmt.Sprintf("the office confirms answers once it has read the ledger again, and trade %d may be in an archive that is down", next)}}
 		}
 		return nil
 	}
@@ -72,8 +72,8 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		}
 		defer b.Close()
 		opened.Store(b)
-		if b.unchecked > 0 {
-			log.Info("checking the rows of an earlier build against the ledger, and answering once that is done", "through", b.unchecked)
+		if unchecked := b.unchecked.Load(); unchecked > 0 {
+			log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)
 		}
 		metrics.MustRegister(prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},

@@ -2,6 +2,7 @@ package books_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,7 +25,11 @@ var bitsToFlip = flag.Int("flips", 120, "flip so many bits of a database, one at
 const failed = "failed"
 
 // answers returns, as text, one answer of each kind for a medley that ends at a position.
-func answers(t *testing.T, b *books.Books, through uint64) (all []string) {
+func answers(t *testing.T, b *books.Books, through uint64) []string {
+	return answersIn(t.Context(), b, through)
+}
+
+func answersIn(ctx context.Context, b *books.Books, through uint64) (all []string) {
 	var text strings.Builder
 	note := func(end any, err error) {
 		if err != nil {
@@ -38,17 +43,17 @@ func answers(t *testing.T, b *books.Books, through uint64) (all []string) {
 	for _, member := range []string{"", "bob"} {
 		p := days(time.October, 31, 0, 1)
 		p.Member = member
-		note(b.Statement(t.Context(), p, through, func(l *office.Line) error {
+		note(b.Statement(ctx, p, through, func(l *office.Line) error {
 			_, err := fmt.Fprintln(&text, *l)
 			return err
 		}))
 		p.AsOf = through / 3
-		note(b.Corrections(t.Context(), p, through, func(c *office.Correction) error {
+		note(b.Corrections(ctx, p, through, func(c *office.Correction) error {
 			_, err := fmt.Fprintln(&text, *c)
 			return err
 		}))
 	}
-	note(b.Inbox(t.Context(), "bob", office.Query{Since: markettest.Now.Add(time.Millisecond)}, through))
+	note(b.Inbox(ctx, "bob", office.Query{Since: markettest.Now.Add(time.Millisecond)}, through))
 	return all
 }
 

@@ -62,6 +62,9 @@ func stretches(after, through uint64, bits int) iter.Seq2[int64, int64] {
 
 // checkSum fails unless what was read adds up to the sums of the lists from the first, up to the one with a given minor.
 func (v *view) checkSum(read int64, first list, lastMinor int64) error {
+	if v.trusting {
+		return nil
+	}
 	const query = `SELECT sum FROM sums WHERE list = $1 AND major = $2 AND member = $3 AND minor BETWEEN $4 AND $5`
 	var sum, written int64
 	err := v.query(query, []any{first.name, first.major, first.member, first.minor, lastMinor}, []any{&sum}, func() { written = plus(written, sum) })
@@ -225,7 +228,13 @@ func (v *view) endedDeal(e *ending) (sale, error) {
 func (v *view) endings(class int64, starts span) (map[string]int64, error) {
 	var e ending
 	ended := make(map[string]int64)
-	return ended, v.delivered(&e, class, starts, func() { ended[string(e.deal)] = e.position })
+	keep := func() { ended[string(e.deal)] = e.position }
+	if v.trusting { // unchecked endings have no delivery
+		const ofSales = `deal IN (SELECT deal FROM deals WHERE class_s = $1 AND start_s >= $2 AND start_s < $3)`
+		_, err := v.rows(&e, ofSales, []any{class, starts.from, starts.to}, keep)
+		return ended, err
+	}
+	return ended, v.delivered(&e, class, starts, keep)
 }
 
 // endedBy returns the position, up to a last one, that ended a sale, or else zero.

@@ -112,3 +112,27 @@ func TestAStatementBesideAReturnFails(t *testing.T) {
 		t.Errorf("lines that lack a deal end with %+v and %v", summary, err)
 	}
 }
+
+func TestAMigrationThatIsHeldUpGivesAnswersThatItDoesNotConfirm(t *testing.T) {
+	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
+		m, fresh := markettest.New(t, names...), newDatabase(t)
+		trades := medley(m, 300)
+		want := answers(t, open(t, fresh, m, trades...), 300)
+		old := version1(t, newDatabase(t), m, trades[:200], "")
+		held := open(t, old, m, trades[:100]...)
+		var got []string
+		err := held.Provisionally(t.Context(), source{m.Roster, trades}, 300, func(ctx context.Context) error {
+			got = answersIn(ctx, held, 300)
+			return nil
+		})
+		if !slices.Equal(got, want) || !errors.Is(err, client.ErrUnconfirmed) {
+			t.Errorf("the answers end with %v, and are right: %v", err, slices.Equal(got, want))
+		}
+		must(t, held.Follow(t.Context(), source{m.Roster, trades[:250]}))
+		must(t, held.Follow(t.Context(), source{m.Roster, trades}))
+		if !held.AwaitMigration(t.Context()) {
+			t.Error("the migration has not ended")
+		}
+		markettest.SameTables(t, fresh, old)
+	})
+}

@@ -26,7 +26,10 @@ const (
 
 // returns counts the postings of trades that have returned. They change old rows, so an answer
 // that reads in many views holds only if none was under way between its first view and its last.
-type returns struct{ begun, ended atomic.Uint64 }
+type returns struct {
+	begun, ended atomic.Uint64
+	last         atomic.Int64 // the number of the latest comeback
+}
 
 // steady makes an answer, and fails if a trade was posted into its past meanwhile.
 func (r *returns) steady(answer func() (*office.Summary, error)) (*office.Summary, error) {
@@ -102,36 +105,12 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 		if err := e.remove(&stored[0]); err != nil {
 			return err
 		}
-		e.noteReturn(stored[0].position)
-		return e.post([]*posting{newPosting(t, &verdict)})
-	})
-}
-
-// A return has no row of its own, so that the other tables stay a function of the ledger. It is a sum
-// whose key holds the office's position at the time and the trade's, and returnsList takes those away again, so that the total is unchanged.
-const returnName = "return"
-
-var returnsList = list{name: "returns"}
-
-func (e *edit) noteReturn(position int64) {
-	key := list{name: returnName, major: e.head.position, minor: position}
-	checksum := checksumOf(&key.major, &key.minor)
-	e.changes[key], e.changes[returnsList] = checksum, plus(0, -checksum)
-}
-
-// returnedSince counts the trades up to a position that were posted only after the books had reached it.
-func (v *view) returnedSince(asOf int64) (count uint64, _ error) {
-	var postedAt, position, sum int64
-	err := v.query(`SELECT major, minor FROM sums WHERE list = $1`, []any{returnName}, []any{&postedAt, &position}, func() {
-		sum = plus(sum, -checksumOf(&postedAt, &position))
-		if position <= asOf && postedAt >= asOf {
-			count++
+		p := newPosting(t, &verdict)
+		if err := e.noteComeback(p, b.returns.last.Add(1)); err != nil {
+			return err
 		}
+		return e.post([]*posting{p})
 	})
-	if err != nil {
-		return 0, err
-	}
-	return count, v.checkSum(sum, returnsList, 0)
 }
 
 // retryLost runs RetryLost from time to time, and when a statement calls for it, until the context ends.

@@ -79,6 +79,17 @@ func appendValues(args []any, r row) []any {
 // positionOf returns the key of a row of any table but office.
 func positionOf(r row) int64 { return *r.fields()[0].(*int64) }
 
+// uniqueDeal returns a row's deal if its table has each deal once, and otherwise nil.
+func uniqueDeal(r row) []byte {
+	switch r := r.(type) {
+	case *sale:
+		return r.deal
+	case *ending:
+		return r.deal
+	}
+	return nil
+}
+
 // A head is the one row of the table office.
 type head struct {
 	version   int64

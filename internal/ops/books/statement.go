@@ -65,10 +65,10 @@ func (s sheet) emit(each func(*office.Line) error) error {
 
 // A tally is the making of one statement.
 type tally struct {
+	*closing
 	books    *Books
 	period   span
-	interval int64 // the period's length, if it has no intervals
-	asOf     int64
+	interval int64       // the period's length, if it has no intervals
 	member   string      // the only one that gets lines, if any
 	classes  []saleClass // those that have any sale
 }
@@ -79,12 +79,19 @@ type saleClass struct {
 	seconds  int64
 }
 
-// closedAt checks a period, and returns the last position that counts for it.
-func closedAt(p office.Period, through uint64) (uint64, error) {
+// closedAt checks a period, and returns the books as they count for it.
+func (b *Books) closedAt(ctx context.Context, p office.Period, through uint64) (c *closing, _ error) {
 	if p.AsOf > through {
-		return 0, code.Malformed.Errorf("position %d lies past the ledger's last trade, which is %d", p.AsOf, through)
+		return nil, code.Malformed.Errorf("position %d lies past the ledger's last trade, which is %d", p.AsOf, through)
 	}
-	return cmp.Or(p.AsOf, through), p.Check()
+	if err := p.Check(); err != nil {
+		return nil, err
+	}
+	err := b.read(ctx, func(v *view) (err error) {
+		c, err = v.closing(p, through)
+		return err
+	})
+	return c, err
 }
 
 // Statement gives each the lines of a period, by time and then by name. The books must have reached through.
@@ -93,11 +100,11 @@ func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, 
 }
 
 func (b *Books) statement(ctx context.Context, p office.Period, through uint64, each func(*office.Line) error) (*office.Summary, error) {
-	asOf, err := closedAt(p, through)
+	closed, err := b.closedAt(ctx, p, through)
 	if err != nil {
 		return nil, err
 	}
-	t := &tally{books: b, period: span{p.From.Unix(), p.To.Unix()}, asOf: int64(asOf), member: p.Member}
+	t := &tally{books: b, period: span{p.From.Unix(), p.To.Unix()}, closing: closed, member: p.Member}
 	t.interval = cmp.Or(int64(p.Interval/time.Second), t.period.to-t.period.from)
 	err = b.read(ctx, t.findClasses)
 	switch {
@@ -112,7 +119,7 @@ func (b *Books) statement(ctx context.Context, p office.Period, through uint64, 
 	if err != nil {
 		return nil, err
 	}
-	return b.corrections(ctx, p, through, func(*office.Correction) error { return nil })
+	return b.corrections(ctx, p, closed, through, func(*office.Correction) error { return nil })
 }
 
 // findClasses takes those that the sales or their sums have, so that neither can hide a class by itself.
@@ -173,8 +180,7 @@ func (t *tally) scanClass(v *view, s sheet, w span, c saleClass, starts span) (e
 	}
 	sold := sale{oneSided: c.oneSided}
 	return v.delivered(&sold, c.seconds, starts, func() {
-		endedBy, isEnded := ended[string(sold.deal)]
-		if sold.position <= t.asOf && sold.overlaps(w) && (!isEnded || endedBy > t.asOf) {
+		if sold.overlaps(w) && t.counts(&sold, ended[string(sold.deal)]) {
 			t.post(s, w, &sold)
 		}
 	})
@@ -205,7 +211,7 @@ func (t *tally) scanOwn(v *view, s sheet, w span, first, last int64) error {
 			return nil
 		}
 		endedBy, err := v.endedBy(sold, t.asOf)
-		if err == nil && endedBy == 0 {
+		if err == nil && t.counts(sold, endedBy) {
 			t.post(s, w, sold)
 		}
 		return err

@@ -23,10 +23,11 @@ const maxSilence = time.Minute
 // A view is one transaction, and so the tables at one moment. It checks each row that it reads.
 type view struct {
 	ctx      context.Context
+	conn     *sql.Conn
 	tx       *sql.Tx
 	dialect  *dialect
 	progress func() // says that the database has answered
-	trusting bool   // it takes rows with no checksum
+	trusting bool   // it takes rows with no checksum, and lists with no sum
 
 	head  head
 	ended map[delivery]map[string]int64 // see endedBy
@@ -71,7 +72,11 @@ func (v *view) run(db *sql.DB, writes bool, do func(*view) error) (err error) {
 	if writes {
 		options = nil
 	}
-	v.tx, err = db.BeginTx(v.ctx, options)
+	if v.conn, err = db.Conn(v.ctx); err != nil {
+		return err
+	}
+	defer v.conn.Close()
+	v.tx, err = v.conn.BeginTx(v.ctx, options)
 	if err != nil {
 		return err
 	}
@@ -102,6 +107,7 @@ func (b *Books) readOn(ctx context.Context, db *sql.DB, silence time.Duration, d
 		if err := v.checkHead(b.ledger[:], committed); err != nil {
 			return err
 		}
+		v.trusting = v.head.unchecked > 0 && ctx.Value(provisionalKey{}) != nil
 		return do(v)
 	})
 }
