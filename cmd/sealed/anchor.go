@@ -59,6 +59,11 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 		if len(old) > len(f.Lineage) || old.Digest() != f.Lineage[:len(old)].Digest() {
 			return code.BadCommittee.Errorf("the nodes' committees do not continue those in %s, so keys may have been stolen; keep that file, and tell every operator", c.Out)
 		}
+		if last := len(f.Lineage); last > 0 {
+			if err := o.Witness(ctx, uint64(last), f.Lineage[last-1]); err != nil {
+				return err
+			}
+		}
 		if err := plain.Replace(c.Out, f.Encode()); err != nil {
 			return err
 		}

@@ -12,4 +12,6 @@
 
 **Tests.** `TestOldVotingKeysPutNoCommitteeInAnAnchor`.
 
-**What remains.** The check ends after 6 s, and silence passes it, so it does not help if the thief also cuts off every honest founder. It looks at the last step only, so it need not stop a thief who has the chain key or the founding keys too. A fooled command fails and must be run again; it does not find the true history by itself.
+**A second check.** The first ends after 6 s, passes on silence, and looks at the last step only. So `sealed anchor` and `propose anchor` now also need nodes of f + 1 pools of genesis to name the last committee, and otherwise end `unconfirmed` (`TestNeitherSilenceNorOneLiarWitnessesACommittee`).
+
+**What remains.** Those nodes prove no key, since only the ledger says what their keys now are. So a thief who can answer at their addresses still passes, and so does one whose node is given as `--seed`. A roster's pin has only the first check, so that silence holds up no removal of a member. A fooled command fails and must be run again.

@@ -52,7 +52,7 @@ func (p *Proposal) AnchorSitting(ctx context.Context, o *status.Observer) error 
 		return code.Replayed.Errorf("the sitting committee, of epoch %d, needs no new anchor; propose one after a handover", t.Pin().Epoch)
 	}
 	p.carry(t)
-	return nil
+	return o.Witness(ctx, t.Pin().Epoch, t.Since[len(t.Since)-1])
 }
 
 func (p *Proposal) carry(t *ledger.Trail) {
