@@ -52,3 +52,18 @@ func TestALossIsRememberedThoughOnlyTheMirrorWasWrittenAgain(t *testing.T) {
 		}
 	}
 }
+
+// The slot was synced, and a vote left. Its witness was not yet durable, and then the whole slot decayed.
+func TestADestroyedSlotThatLooksTornLosesNoVote(t *testing.T) {
+	mem := saved(t, history)
+	file, before := content(t, mem, recordPath), content(t, saved(t, history[:len(history)-1]), recordPath)
+	copy(file[2*slotSize:proofsAt], before[2*slotSize:])
+	clear(file[slotAt(len(history)%2):][:slotSize])
+	put(t, mem, recordPath, file)
+	if own, err := (files{mem, dir, chain.Epoch}).read(); err != nil || own.Round == last.Round {
+		t.Fatalf("the slot does not pass for torn: %v", err)
+	}
+	if r := read(t, mem); !same(r, last) {
+		t.Errorf("it resumes from %s", describe(r))
+	}
+}
