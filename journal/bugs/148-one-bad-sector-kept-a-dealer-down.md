@@ -14,13 +14,14 @@
 - If the disk refuses to erase old secrets even so, and on a second try, the node logs an error, removes the file and goes on.
 - A start erases the unreadable secrets of an epoch that its own history shows to be over. For any other epoch it still fails and changes nothing, so secrets that may be needed are never taken for absent.
 - A block beside the watermark whose write meets an I/O error goes to a new file, which is renamed over the old one. It is durable before the call returns, as it was. The format and the writing of `key.mark` are unchanged.
+- A copy of secrets, or its draft, on a sector that cannot be written is replaced by a new file, with that error in the log. This has run only on a simulated disk (`TestANodeGoesOnBesideASectorThatCannotBeWritten`).
 
-These stay open, and the [runbook](../../docs/runbook.md#bad-sector) has their steps. No fix was tried.
+These stay open, and the [runbook](../../docs/runbook.md#bad-sector) has their steps.
 
-- One sector takes both copies in the key file, and every start fails. To take the key for lost would turn an error that may pass into a reset. The runbook's step brought such a dealer back on real processes.
+- One sector takes both copies in the key file, and every start fails. To take the key for lost would turn an error that may pass into a reset. Two cures were weighed and not built. Padding would put the copies in different sectors, but e4252846 takes such a file for damaged, so going back would lock every node out. A second file would be left stale by that build, with a key that nobody erases. The runbook's step brought such a dealer back on real processes.
 - A bad sector under an inode fails every start that needs the file, such as the last one of the log.
-- If a crash cuts short an erasure that ran ahead of the closing block ([bug 106](106-erasure-waits-for-the-closing-block.md)), the only copy left can be the unreadable one, of an epoch that the history still shows as sitting. Every start then fails. A test shows this on a simulated disk, and it was not seen on real processes.
-- A sector that cannot be written either costs one exit when its file is replaced, and that exit says that old bytes may remain. Under a draft that is still needed it would fail every start. An unreadable sector at the end of a log in use costs one exit too.
+- If a crash cuts short an erasure that ran ahead of the closing block ([bug 106](106-erasure-waits-for-the-closing-block.md)), the only copy left can be the unreadable one, of an epoch that the history still shows as sitting. Every start then fails. A test shows this on a simulated disk, and it was not seen on real processes. A cure was built that took a twin of zeros as a sign that the erasure had begun. It was taken out, because `TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent` failed: a twin that rot has zeroed looks the same.
+- A sector that cannot be written either costs one exit when the key file or the spare is replaced, and that exit says that old bytes may remain. Under a draft of those it would fail every start. An unreadable sector at the end of a log in use costs one exit too.
 
 **Tests.** Without the fix, `TestOldBytesAreOverwrittenOnASectorThatCannotBeRead`, `TestABadSectorDoesNotKeepAnEpochFromRetiring`, `TestANodeStartsBesideSecretsThatItCannotEraseAndSaysSo` and `TestABlockIsKeptInSpiteOfABadSector` each failed with `input/output error`. `TestUnreadableSecretsThatAreStillNeededAreNotTakenForAbsent` and `TestABlockThatNoFileWillTakeIsReported` guard what must not change.
 
@@ -29,7 +30,6 @@ These are expected to fail:
 - `TestAKeyFileSurvivesABadSector`, for the key file.
 - `TestAStoreOpensThoughItsLastFilesInodeIsUnreadable`, for an inode.
 - `TestANodeStartsThoughTheOnlyCopyOfItsSecretsIsUnreadable`, for the only good copy of secrets. A fix must still leave that file as it is.
-- `TestANodeGoesOnBesideASectorThatCannotBeWritten`, for such a sector under a copy of secrets and under its draft.
 
 Two parts have no such test. No program can erase a sector that refuses every write, so there is no right behaviour to assert beyond the log's warning, which is tested. And the simulated bad sector is always a file's first, so it cannot lie at the end of a log in use.
 

@@ -136,22 +136,20 @@ func TestANodeStartsThoughTheOnlyCopyOfItsSecretsIsUnreadable(t *testing.T) {
 func TestANodeGoesOnBesideASectorThatCannotBeWritten(t *testing.T) {
 	for name, suffix := range map[string]string{"under a copy": "", "under a draft": disk.DraftSuffix} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Fails(t, 148, `the node stops: .*may still hold the old bytes`, func(t *testing.T) {
-				e := keepAnEpoch(t)
-				// A crash just before the rename leaves a draft, and a copy that needs mending.
-				if suffix != "" {
-					if err := e.mem.Rename(e.path, e.path+suffix); err != nil {
-						t.Fatal(err)
-					}
-				}
-				k, err := e.open(disktest.BadSector(e.mem, e.path+suffix, false))
-				if err != nil {
+			e := keepAnEpoch(t)
+			// A crash just before the rename leaves a draft, and a copy that needs mending.
+			if suffix != "" {
+				if err := e.mem.Rename(e.path, e.path+suffix); err != nil {
 					t.Fatal(err)
 				}
-				if err := k.mend(); err != nil {
-					t.Errorf("the node stops: %v", err)
-				}
-			})
+			}
+			k, err := e.open(disktest.BadSector(e.mem, e.path+suffix, false))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := k.mend(); err != nil {
+				t.Errorf("the node stops: %v", err)
+			}
 		})
 	}
 }

@@ -250,7 +250,7 @@ func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err 
 	if intact && !r.stale[f.path] || !r.memory.holds(epoch) {
 		return false, nil
 	}
-	if err := r.memory.writeTo(f, epoch); err != nil {
+	if err := r.writeTo(f, epoch); err != nil {
 		return false, err
 	}
 	delete(r.stale, f.path)
@@ -288,6 +288,19 @@ func (r *Ring) Take(saved []byte) (finish func() error) {
 	}
 }
 
+// writeTo replaces one of an epoch's files, even if the disk will not overwrite the old one or its draft.
+func (r *Ring) writeTo(f file, epoch uint64) error {
+	if err := r.shred(f.draft()); err != nil {
+		return err
+	}
+	err := r.memory.writeTo(f, epoch)
+	if errors.Is(err, disk.ErrNotErased) && r.Unerased != nil { // the new file is durable by then
+		r.Unerased(f.path, err)
+		return nil
+	}
+	return err
+}
+
 // writable returns those of an epoch's two files whose volumes are there.
 func (r *Ring) writable(epoch uint64) (files []file) {
 	for side, f := range r.place.pairOf(epoch) {
@@ -306,7 +319,7 @@ func (r *Ring) write(epoch uint64) error {
 	}
 	var writes errgroup.Group
 	for _, f := range files {
-		writes.Go(func() error { return r.memory.writeTo(f, epoch) })
+		writes.Go(func() error { return r.writeTo(f, epoch) })
 	}
 	if err := writes.Wait(); err != nil {
 		return err
