@@ -32,5 +32,6 @@ Every node applies the rule to every block, so an earlier build cannot follow a 
 Whether an urge is valid follows from what e4252846's snapshots hold already. The only new state is what urges have spent, and that takes no bytes until there has been one.
 
 Dealers vote for an urge once version 3 is allowed: by decree, or by the founders' offers. So the upgrade of an old ledger can be undone until its authority says otherwise, and a new one needs no decree.
+Unlike later versions it does not wait for all 64 offers, since e4252846 would answer such offers with a committee of version 3. `propose` refuses instead, while any node says that it is too old.
 
 Two cases still wait, for at most 15 minutes: a seat's second reset in a round, and a reset whose node has not asked before a draw opens and lapses.

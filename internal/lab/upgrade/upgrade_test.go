@@ -99,7 +99,7 @@ func TestARollingUpgradeLosesNoTrade(t *testing.T) {
 	// With no successor in reach, a node that is too old stays up and serves its history.
 	must(t, c.Signal(syscall.SIGSTOP, c.named("n1", "n2", "n3")...))
 	c.start(older, dealer)
-	if s := c.status(dealer); s.CaughtUp || s.Voting || s.Protocol != 4 || s.Supports != 2 {
+	if s := c.status(dealer); s.CaughtUp || s.Voting || s.Protocol != 4 || s.Supports != 3 {
 		t.Errorf("a node that is too old says %+v", s)
 	}
 	time.Sleep(2 * time.Second) // longer than a node that did not wait for its successors would last

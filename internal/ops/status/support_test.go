@@ -1,0 +1,32 @@
+package status
+
+import (
+	"context"
+	"testing"
+
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+)
+
+// In a uniformNetwork every node gives one status.
+type uniformNetwork struct {
+	network
+	status remote.StatusReply
+}
+
+func (n uniformNetwork) Call(context.Context, peer.Addr, peer.Method, []byte) ([]byte, error) {
+	return wire.Marshal(&n.status), nil
+}
+
+func TestUrgentRenewalsAreNotAllowedBesideAnEarlierNode(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	for _, c := range []struct{ supported, allowed uint32 }{{2, 2}, {2, 3}, {3, 3}} {
+		o := &Observer{Genesis: l.Genesis, links: uniformNetwork{status: remote.StatusReply{Ledger: l.Genesis.ID(), Supports: c.supported}}, verifier: ledger.NewVerifier(l.Genesis)}
+		if err := o.CheckAllowing(t.Context(), c.allowed, l.Genesis.Pools[0]); (err == nil) != (c.supported >= c.allowed) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
