@@ -75,14 +75,17 @@ func (s *shelf) measure(number uint64) (size int64, whole bool) {
 
 // callRoll notes who is absent. One that was not before needs the volumes from this one on.
 func (s *shelf) callRoll(needs uint64) {
-	for _, id := range s.Host.Absent() {
+	absent := s.Host.Absent()
+	maps.DeleteFunc(s.absences, func(id sign.PublicKey, a absence) bool {
+		return (a.needs >= s.end() || time.Since(a.seen) > returnWaits*s.Wait) && !slices.Contains(absent, id)
+	})
+	for _, id := range absent {
 		a, known := s.absences[id]
 		if !known {
 			a.needs = needs
 		}
 		s.absences[id] = absence{a.needs, time.Now()}
 	}
-	maps.DeleteFunc(s.absences, func(_ sign.PublicKey, a absence) bool { return time.Since(a.seen) > returnWaits*s.Wait })
 }
 
 // needed returns the first volume that is of use to a node which needs none before a given one.

@@ -71,3 +71,16 @@ func TestKeptVolumesGiveWayAsTheDiskFills(t *testing.T) {
 		m.wantWhole()
 	})
 }
+
+func TestNothingIsKeptForANodeThatIsBackBeforeADrop(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.absent.Store(true)
+		m := r.start(0, newBucket())
+		time.Sleep(2 * m.poll())
+		r.absent.Store(false)
+		for m.Store.Base().Volumes == 0 {
+			time.Sleep(m.poll())
+		}
+		m.wantKept("after the drop", false)
+	})
+}
