@@ -48,14 +48,16 @@ func reach(ctx context.Context, fsys disk.FS, histories []string, last uint64) (
 	if err != nil || top == nil {
 		return last, err
 	}
-	height := top.Height + 1
-	if len((&remains{stretches: damage}).ofBlockAfter(top)) == 0 {
+	height, traces := top.Height+1, &remains{stretches: damage}
+	if len(traces.ofBlockAfter(top)) == 0 {
 		for height--; height > last && whole[height]; {
 			height--
 		}
 	}
-	for _, listed := range lacking {
-		height = max(height, listed)
+	for id, listed := range lacking {
+		if len(traces.ofManifest(id)) > 0 { // any other may lie in a file that was not copied
+			height = max(height, listed)
+		}
 	}
 	if height > last+maxAhead {
 		return 0, code.Unavailable.Errorf("this folder ends at block %d, and the copies lack something of block %d; "+

@@ -43,3 +43,16 @@ func TestCopiesThatAreOnlyAheadAddNothing(t *testing.T) {
 		t.Errorf("got %v: %v", report, err)
 	}
 }
+
+func TestAManifestInAFileThatWasNotCopiedIsNoDamage(t *testing.T) {
+	r := newRig(t)
+	all := r.Blocks
+	r.Blocks = all[:len(all)-3]
+	r.addNode(r.victim, func(log) {})
+	r.Blocks = all
+	delete(r.Manifests, all[len(all)-1].Body.Entries[0].Certificate.Batch)
+	r.addNode(r.victim, func(log) {})
+	if report, err := Run(t.Context(), r.fs, r.Genesis, r.folders[0], r.folders[1:]); err != nil || report.Lacking != nil {
+		t.Errorf("got %v: %v", report, err)
+	}
+}

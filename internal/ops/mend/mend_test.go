@@ -87,7 +87,9 @@ func (r *rig) addNode(victim *ledger.Block, harm func(log)) {
 			b = victim
 		}
 		for _, e := range b.Body.Entries {
-			must(r.t, s.PutManifest(e.Certificate.Batch, r.Manifests[e.Certificate.Batch]))
+			if m := r.Manifests[e.Certificate.Batch]; m != nil {
+				must(r.t, s.PutManifest(e.Certificate.Batch, m))
+			}
 		}
 		must(r.t, s.PutSalvaged(b))
 	}
