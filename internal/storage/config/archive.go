@@ -28,6 +28,8 @@ type Archive struct {
 	// FullReplay has an empty node check every block since genesis, and believe no dealer. It is off because five quiet
 	// years take nine days of a core, by arithmetic. Turn it on for an auditor's node. See journal/archive.md.
 	FullReplay bool `toml:"full_replay,omitempty" comment:"Whether a node with no history replays all of it, and does not join from a snapshot. Optional."`
+
+	throughLinks map[string]string // by place, the path as given, if a link makes that lead elsewhere than its text
 }
 
 // The bounds of Archive's settings.
@@ -66,9 +68,15 @@ func (a *Archive) resolve(base, dir string) error {
 		if *place == "" {
 			return fmt.Errorf("archives: has an empty entry; name a folder or a bucket")
 		}
-		var err error
-		if _, *place, err = lead("archives", *place, base); err != nil { // Locate would look at the folder
+		given, full, err := lead("archives", *place, base) // Locate would look at the folder
+		if err != nil {
 			return err
+		}
+		if *place = full; absolute(given) != full {
+			if a.throughLinks == nil {
+				a.throughLinks = make(map[string]string)
+			}
+			a.throughLinks[full] = given
 		}
 		if rest, err := filepath.Rel(absolute(dir), absolute(*place)); err == nil && filepath.IsLocal(rest) {
 			return errInsideDir(*place)
@@ -98,7 +106,7 @@ func errInsideDir(place string) error {
 // linkTimeout is how long a start waits to learn where an archive's path leads.
 const linkTimeout = time.Second
 
-// FollowArchives fails if a link leads an archive into the data folder. It is apart from LoadNode because it touches the
+// FollowArchives fails if a link leads an archive into the data folder, or away from its files. It is apart from LoadNode because it touches the
 // archives' mounts, which may hang. One that does is not on the data folder's disk, and the node must start without it.
 func (n *Node) FollowArchives(log *slog.Logger) error { return n.followArchives(log, inside) }
 
@@ -107,12 +115,18 @@ func (n *Node) followArchives(log *slog.Logger, inside func(dir, path string) bo
 		if isBucket(place) {
 			continue
 		}
-		answer := make(chan bool, 1)
-		go func() { answer <- inside(n.Dir, place) }()
+		answer := make(chan error, 1)
+		go func() {
+			if inside(n.Dir, place) {
+				answer <- errInsideDir(place)
+			} else {
+				answer <- Locate("archives", new(n.throughLinks[place]), "")
+			}
+		}()
 		select {
-		case within := <-answer:
-			if within {
-				return code.BadConfig.Errorf("%v", errInsideDir(place))
+		case err := <-answer:
+			if err != nil {
+				return code.BadConfig.Errorf("%v", err)
 			}
 		case <-time.After(linkTimeout):
 			log.Warn("an archive's folder does not answer, so this node starts without waiting for it", "archive", place)

@@ -52,3 +52,21 @@ func TestABucketsCredentialsCountFromTheConfigFile(t *testing.T) {
 		t.Errorf("got %s: %v", n.Archives[0], err)
 	}
 }
+
+func TestALinkLeadsNoArchiveAwayFromItsFiles(t *testing.T) {
+	dir := t.TempDir()
+	in := func(path string) string { return filepath.Join(dir, path) }
+	if err := errors.Join(os.MkdirAll(in("disk/node"), 0o700), os.MkdirAll(in("north/archive"), 0o700), os.Symlink(in("disk/node"), in("north/node"))); err != nil {
+		t.Fatal(err)
+	}
+	written(t, in("north/archive/sealed-archive"), "")
+	n, err := LoadNode(written(t, in("north/node/node.toml"), goodNode+"archives = ['../archive']"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	bubble.Test(t, func(t *testing.T) { // so that a busy machine does not pass for a mount that hangs
+		if err := n.FollowArchives(slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "north/archive") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
