@@ -165,3 +165,16 @@ func TestABucketKeepsNoFileThatChangedOnTheWay(t *testing.T) {
 		t.Errorf("the bucket lists %v: %v", copies, err)
 	}
 }
+
+func TestAKeyThatHadNoRightsIsAskedAgainWhetherItMayDelete(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	b := server.Open("north")
+	ok(t, server.Owner.SetBucketPolicy(t.Context(), s3test.Bucket, ""))
+	ok(t, b.CheckKeeps(t.Context()))
+	ok(t, server.Owner.SetBucketPolicy(t.Context(), s3test.Bucket,
+		`{"Statement": [{"Effect": "Allow", "Principal": {"AWS": ["nodes"]}, "Action": "s3:*", "Resource": ["arn:aws:s3:::sealed", "arn:aws:s3:::sealed/*"]}]}`))
+	if err := b.CheckKeeps(t.Context()); !errors.Is(err, archive.ErrUnsafe) {
+		t.Errorf("once the key may do anything, the check gives %v", err)
+	}
+}
