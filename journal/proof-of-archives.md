@@ -72,7 +72,7 @@ A tester, a model, then attacked the design on real processes, and found six fau
 
 ## What is left
 
-- An archive that has lost columns and refuses them keeps its nodes from offering keys. That is meant.
+- An archive that has lost most of its columns and refuses them keeps its nodes from offering keys. That is meant.
 - Evidence is up to 20 s old, and a loss of a few files under a running node waits for a probe, a read or the scrub.
 - A sibling that surveys just after another has put a file counts it at once, except in a move.
 - No survey was timed on more than a few hundred volumes.

@@ -42,7 +42,9 @@ func (bf *backfill) holdsUpTo(height uint64) bool {
 }
 
 // holdsVolumes is all that a vote asks of the archive, since one that is down must not stop saving.
-func (bf *backfill) holdsVolumes() bool { return !bf.store.OwesVolumes() }
+func (bf *backfill) holdsVolumes() bool {
+	return !bf.store.OwesVolumes() || bf.archiver.Load().OutOfReach()
+}
 
 // provesVolumes reports whether the archive is known to hold, just now, all that the node has dropped.
 func (bf *backfill) provesVolumes() bool {
@@ -115,8 +117,17 @@ func (bf *backfill) judge(v *view, h *holes) bool {
 		due = max(due, v.Committee.First-1)
 	}
 	behind, unsure := bf.behind(v)
-	return v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
+	return !bf.cutOff(v) && v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
 		bf.provesVolumes() && bf.holdsUpTo(due)
+}
+
+// cutOff reports whether a dealer has for some time reached too few others to know of new blocks.
+func (bf *backfill) cutOff(v *view) bool {
+	t := bf.rotation.term(v.Committee.Epoch)
+	if t == nil || bf.inTouch.IsZero() || t.reaches().Len() >= v.Committee.Size().Threshold() {
+		bf.inTouch = time.Now()
+	}
+	return time.Since(bf.inTouch) > columnLag
 }
 
 // stocked returns judge's last verdict, unless that is of another seat or an earlier epoch. It waits for no disk.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -132,6 +133,7 @@ type backfill struct {
 	proof      proof
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
 	judged     signal                            // holes was replaced
+	inTouch    time.Time                         // only for watchHoles
 	judgedTips trail                             // only for watchHoles
 	filled     signal                            // a column was fetched
 	gathering  *semaphore.Weighted               // bytes of the columns that may be gathered at once

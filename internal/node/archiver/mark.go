@@ -49,7 +49,7 @@ func (a *Archiver) recall(site *cold.Site) *stock {
 		seat = -1
 	}
 	r := readBack(a.mark, a.Reader, site.String(), seat)
-	if r.Volumes == 0 && len(a.Reader.Sites) == 1 { // the survey still opens every file
+	if r.Volumes == 0 && site == a.Reader.Sites[0] { // e4252846's mark is good for one archive, and the survey still opens every file
 		r = readBack(a.mark, a.Reader, "", seat)
 	}
 	s := &stock{site: site, flaws: make(map[cold.File]flaw), sought: make(map[uint64]bool), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}

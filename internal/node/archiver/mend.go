@@ -147,12 +147,13 @@ func (m *mender) mend(f *fileState) error {
 	case f.failures > failures:
 		m.pauseAfter(f)
 		_, unsupplied := errors.AsType[sourceError](err)
+		m.change(f.Site, func(s *stock) { s.refusing = !unsupplied })
 		m.noteSearch(f.File, unsupplied && m.Host.CaughtUp())
 	case f.puts > puts:
 		delete(m.pauses, f.Site)
 		err = m.look(m.loop, f, true, 0)
 		own := f.copies[f.own]
-		m.change(f.Site, func(s *stock) { s.stranded, s.lying = false, own != nil && own.forged })
+		m.change(f.Site, func(s *stock) { s.stranded, s.refusing, s.lying = false, false, own != nil && own.forged })
 	}
 	switch {
 	case err != nil || f.verified.IsZero():

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/scrub"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -15,7 +17,7 @@ import (
 const scrubbers = 2
 
 // Scrub checks the dropped volume that ends at a height, if one does. It returns the files of which it found no good copy,
-// and has those made again. It calls pace with the bytes that it has read. An archive that is down is left to its alert.
+// and has those made again. It calls pace with the bytes that it has read. If an archive does not answer, it ends with [scrub.ErrPassedOver].
 func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int) error) (found []error, err error) {
 	if !a.Store.Base().Archived(height) {
 		return nil, nil
@@ -26,16 +28,18 @@ func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int
 	}
 	files, _ := a.files(r.Number) // a node that was replaced answers for none
 	for _, f := range files {
-		bytes, damage, _ := a.check(a.newLoop(ctx), f, func(archive.Copy) depth { return a.scrubDepth(f) })
+		bytes, damage, away := a.check(a.newLoop(ctx), f, func(archive.Copy) depth { return a.scrubDepth(f) })
 		if errors.Is(damage, volume.ErrFalse) {
 			found = append(found, fmt.Errorf("%v: the file %v of volume %d: %w", f.Site, f.Kind, f.Volume, damage))
 		}
-		a.noteDamage(f, damage)
+		if a.noteDamage(f, damage); away != nil {
+			err = scrub.ErrPassedOver
+		}
 		if err := pace(bytes); err != nil {
 			return found, err
 		}
 	}
-	return found, nil
+	return found, cmp.Or(ctx.Err(), err)
 }
 
 // scrubDepth has every node read its own seat's file. The first in rank reads a shared one in each of its passes, whenever

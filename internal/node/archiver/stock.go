@@ -47,6 +47,7 @@ type stock struct {
 	stranded bool            // the other seats could not supply the last file that was sought
 	sought   map[uint64]bool // the volumes of which that has been so
 	lying    bool            // the last file that was put came back false
+	refusing bool            // it would not take the last file that was made again
 }
 
 // unknown returns why the archive's flaws may not be all that is wrong with it, or nil.
@@ -86,12 +87,13 @@ func (a *Archiver) Whole() error {
 
 // Fit returns nil unless the node's dropped volumes are a reason to offer no keys: it has never found them, or its archives
 // have answered that they lack one. An archive that fails must hold up no handover. So one that was read back before counts
-// while it is down, and a loss is excused once a refill has proved to be of no use. It never waits for an archive.
+// while it is down, and a loss is excused once a refill has proved to be of no use. So is one that a full archive cannot mend,
+// unless that has lost most of its volumes. It never waits for an archive.
 func (a *Archiver) Fit() error {
 	if a == nil {
 		return nil
 	}
-	if err := a.debt(); err != nil {
+	if err := a.debt(); err != nil && !a.OutOfReach() {
 		return err
 	}
 	a.mu.Lock()
@@ -103,11 +105,35 @@ func (a *Archiver) Fit() error {
 	relied := a.stocksThat(func(s *stock) bool { return s.surveyed || s.vouched })
 	if slices.ContainsFunc(relied, func(s *stock) bool {
 		unmounted := s.vouched && s.unsafe != nil && s.site.IsFolder()
-		return unmounted || s.stranded || s.lying
+		return unmounted || s.stranded || s.lying || s.refusing && 2*s.lostColumns() <= int(a.Store.Base().Volumes)
 	}) {
 		return nil
 	}
 	return a.lack(relied, lost, a.Host.State().WrittenOff)
+}
+
+// lostColumns counts the volumes whose trades the archive cannot serve.
+func (s *stock) lostColumns() int {
+	gone := make(map[uint64]bool)
+	for f, found := range s.flaws {
+		if found == lost && f.Kind != volume.Seals {
+			gone[f.Volume] = true
+		}
+	}
+	return len(gone)
+}
+
+// OutOfReach reports whether a node that owes its volumes cannot ask the archive from which it has read back all but those that
+// were on its disk. The loss of that disk took nothing from there, so it votes and offers keys, as after any start beside an archive that is down.
+func (a *Archiver) OutOfReach() bool {
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.stocks, func(s *stock) bool {
+		return s.away != nil && s.marked > 0 && s.marked+uint64(a.HotVolumes)+volumesPerDrop >= a.droppedBefore
+	})
 }
 
 // FoundAllBut reports whether a node that owes its volumes has found them, but for those that nobody supplies and that a write-off
@@ -227,7 +253,7 @@ func (s *stock) note(f cold.File, found flaw) {
 	}
 	if s.flaws[f] = found; found == 0 {
 		delete(s.flaws, f)
-		s.lying = false
+		s.lying, s.refusing = false, s.refusing && len(s.flaws) > 0
 	}
 }
 

@@ -28,8 +28,9 @@ const (
 	surveyStep = 256
 	// latestBytes is how much of what it has read before a survey reads again.
 	latestBytes = 64 << 20
-	// surveyBurst is how many surveys may follow each other at once. After that there is one in two waits, however often an archive fails.
-	surveyBurst = 3
+	// surveyBurst is how many surveys may follow each other at once. After that there is one in two waits, however often an archive
+	// fails, or else one after surveyRest times as long as the last took. So a small archive is not kept waiting.
+	surveyBurst, surveyRest = 3, 10
 
 	// Between surveys one volume is tried by chance at least this often, and must answer within probeTimeout.
 	maxProbePause, probeTimeout = 10 * time.Second, 10 * time.Second
@@ -41,6 +42,7 @@ type surveyor struct {
 	ctx     context.Context
 	site    *cold.Site
 	surveys *rate.Limiter
+	rested  time.Time
 
 	left    []uint64         // the volumes that the survey has yet to check, in order
 	checked [surveyStep]bool // those of the first of them that a failed step has finished
@@ -67,6 +69,7 @@ func (a *Archiver) watchArchive(ctx context.Context, site *cold.Site) {
 func (w *surveyor) begin() {
 	dropped := w.Store.Base().Volumes
 	w.spare.Store(latestBytes)
+	w.rested = time.Now().Add(w.poll())
 	w.change(w.site, func(s *stock) {
 		if w.unread = s.read; s.read >= w.droppedBefore {
 			w.unread = dropped
@@ -88,7 +91,10 @@ func (w *surveyor) step(seat int) bool {
 	numbers := w.left[:min(len(w.left), surveyStep)]
 	before, err := w.setUp()
 	if err == nil && len(numbers) > 0 {
-		err = w.checkVolumes(numbers, seat)
+		began := time.Now()
+		if err = w.checkVolumes(numbers, seat); err == nil {
+			w.rested = w.rested.Add(time.Since(began) * (1 + surveyRest))
+		}
 	} else if err == nil {
 		err = w.probe(seat)
 	}
@@ -120,7 +126,7 @@ func (w *surveyor) step(seat int) bool {
 		}
 	})
 	w.saveMark(w.ctx, w.Store.Base().Volumes)
-	if err == nil && len(w.left) == 0 && stale && w.surveys.Allow() {
+	if err == nil && len(w.left) == 0 && stale && (w.surveys.Allow() || time.Now().After(w.rested)) {
 		w.begin()
 	}
 	return err == nil && len(w.left) > 0

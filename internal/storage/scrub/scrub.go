@@ -65,11 +65,15 @@ type Config struct {
 	Log        *slog.Logger
 }
 
+// ErrPassedOver is how a Checker says that something is out of reach. The pass goes on, but does not count, and is soon repeated.
+var ErrPassedOver = errors.New("it cannot be read just now")
+
 // A place says how far the scrub has come. It is all that a restart needs.
 type place struct {
 	beganMs    uint64 // when the latest pass began
 	finishedMs uint64 // when the last full pass ended, or else when the first began
 	running    bool   // the latest pass is unfinished
+	partial    bool   // it has passed something over
 
 	lastHeight uint64 // the tip when the pass began
 	skipped    uint64 // the heights up to this one come last
@@ -78,7 +82,7 @@ type place struct {
 }
 
 func (p *place) Code(c *wire.Codec) {
-	version := uint8(2)
+	version := uint8(3)
 	c.U8(&version)
 	for _, n := range []*uint64{&p.beganMs, &p.finishedMs, &p.checked, &p.lastHeight, &p.table} {
 		c.U64(n)
@@ -88,6 +92,9 @@ func (p *place) Code(c *wire.Codec) {
 	case 1: // its passes began at the first block
 	case 2:
 		c.U64(&p.skipped)
+	case 3:
+		c.U64(&p.skipped)
+		c.Bool(&p.partial)
 	default:
 		c.Fail("version %d", version)
 	}
@@ -151,6 +158,9 @@ func (s *Scrub) due() time.Time {
 	every := s.config.Every
 	offset := time.Duration(s.config.Stagger.Time * float64(every))
 	earliest := time.UnixMilli(int64(s.place.beganMs)).Add(every / 16)
+	if s.place.partial {
+		return earliest
+	}
 	return earliest.Add(-offset).Truncate(every).Add(every).Add(offset)
 }
 
@@ -191,6 +201,11 @@ func (s *Scrub) pass(ctx context.Context) error {
 		}
 		s.move(func(p *place) { p.table = number })
 	}
+	if s.place.partial {
+		s.config.Log.Warn("the scrub could not read all of the archive, so this pass does not count")
+		s.move(func(p *place) { p.running = false })
+		return nil
+	}
 	s.move(func(p *place) { p.running, p.finishedMs = false, nowMs() })
 	s.metrics.passes.Inc()
 	return nil
@@ -202,6 +217,10 @@ func (s *Scrub) report(found []error, err error) error {
 		s.unsynced = true
 		s.metrics.found.Add(float64(len(found)))
 		s.config.Log.Warn("the scrub found damage", "records", len(found), "first", found[0])
+	}
+	if errors.Is(err, ErrPassedOver) {
+		s.move(func(p *place) { p.partial = true })
+		return nil
 	}
 	return err
 }

@@ -17,6 +17,7 @@ type history struct {
 	pace    func(int) error
 	delay   time.Duration // of each read
 	failAt  uint64        // the next check of this height fails
+	awayAt  uint64        // the next check of this height finds its archive down
 	rotten  uint64        // each check of this height finds damage
 	stagger Stagger
 	checked []uint64
@@ -33,6 +34,10 @@ func (h *history) CheckHeight(n uint64) ([]error, error) {
 	if n == h.failAt {
 		h.failAt = 0
 		return nil, errors.New("too many open files")
+	}
+	if n == h.awayAt {
+		h.awayAt = 0
+		return nil, ErrPassedOver
 	}
 	time.Sleep(h.delay)
 	if err := h.pace(1e6); err != nil {
@@ -109,6 +114,19 @@ func TestAClockThatIsPutBackDuringAPassDoesNotEndTheScrub(t *testing.T) {
 		defer cancel()
 		if s.Run(ctx); len(h.checked) < 2*102 {
 			t.Errorf("in two periods it has made %d checks", len(h.checked))
+		}
+	})
+}
+
+func TestAPassThatMissedTheArchiveDoesNotCountAndIsRepeated(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h, fs := history{awayAt: 5}, disktest.NewMem()
+		h.scrubFor(10500*time.Millisecond, fs)
+		if s := h.scrubFor(2*time.Minute, fs); len(h.checked) != 101 || s.place.finishedMs > s.place.beganMs {
+			t.Errorf("after %d checks its place is %+v", len(h.checked), s.place)
+		}
+		if s := h.scrubFor(10*time.Minute, fs); len(h.checked) != 101+102 || s.place.finishedMs < s.place.beganMs {
+			t.Errorf("after %d checks its place is %+v", len(h.checked), s.place)
 		}
 	})
 }
