@@ -17,7 +17,8 @@ In the first two, the other nodes had thrown the data away with most of their di
 | Serve the IDs from the index, and let the node skip ahead | It would cure wiped nodes too. But it needs a new message, a store that skips without losing the columns that it has yet to archive, and a vote and an offer while volumes are owed, which H8 forbids. Not built. |
 | **Keep dropped volumes in idle room while a node is overdue** | Built. |
 
-The ledger already shows who has missed a round, so no message is new. The kept files are an archive's, in the folder `kept`, and reads check them alike.
+The ledger already shows who has missed a round, so no message is new. At first that alone decided, and after two quick rounds healthy standbys that had yet to rekey passed for absent. Such a node is now asked for its height before a drop.
+The kept files are an archive's, in the folder `kept`, and reads check them alike.
 They prove nothing about the archive, and no failure there holds up a drop. For want of room the longest absence is given up, so a dead node costs nothing after that, until a restart.
 A liar can make every node use the room, and no more.
 

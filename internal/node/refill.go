@@ -14,8 +14,10 @@ import (
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -48,6 +50,17 @@ func (h archiveHost) State() *ledger.State { return h.now().State }
 func (h archiveHost) CaughtUp() bool { return h.caughtUp.Load() }
 
 func (h archiveHost) Absent() []sign.PublicKey { return h.now().Handover.Overdue() }
+
+func (h archiveHost) HasReached(ctx context.Context, id sign.PublicKey, height uint64) bool {
+	if id == h.self {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, coldWait)
+	defer cancel()
+	other := remote.At(h.Network, committee.Node{Key: id, Address: h.now().addresses[id]}).Itself()
+	s, err := other.Status(peer.WithMaxReply(ctx, catchup.MaxStatus), remote.StatusRequest{Brief: true})
+	return err == nil && s.Height >= height && s.Missing < fillPage
+}
 
 func (h archiveHost) Stocked() { h.changed.raise() }
 

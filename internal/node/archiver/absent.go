@@ -135,6 +135,15 @@ func (s *shelf) fits(more int64) bool {
 // keep is called before the volumes up to an end leave the history.
 func (s *shelf) keep(end uint64) {
 	s.tidy()
+	for id, a := range s.absences { // after quick rounds, a node can be overdue and yet follow the ledger
+		if a.needs < s.end() {
+			continue
+		}
+		if !s.Host.HasReached(s.loop.ctx, id, s.catalogue.At(end-1).LastHeight) {
+			break
+		}
+		delete(s.absences, id)
+	}
 	for s.Reader.Kept != nil && s.end() < end && s.loop.ctx.Err() == nil {
 		s.makeRoom(int64(s.VolumeBytes()))
 		if _, wanted := s.needed(s.first); !wanted || !s.fits(int64(s.VolumeBytes())) {

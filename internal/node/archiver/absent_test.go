@@ -84,3 +84,11 @@ func TestNothingIsKeptForANodeThatIsBackBeforeADrop(t *testing.T) {
 		m.wantKept("after the drop", false)
 	})
 }
+
+func TestNothingIsKeptForAnOverdueNodeThatFollowsTheLedger(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.following.Store(true)
+		m, _ := r.keeping(newBucket())
+		m.wantKept("after the drops", false)
+	})
+}

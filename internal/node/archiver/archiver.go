@@ -79,6 +79,8 @@ type Host interface {
 	CaughtUp() bool
 	// Absent returns the IDs of the nodes that the ledger shows to have missed a whole round.
 	Absent() []sign.PublicKey
+	// HasReached asks a node, and reports whether it says that it holds the ledger up to a height.
+	HasReached(ctx context.Context, id sign.PublicKey, height uint64) bool
 	// Stocked is called when the node has ceased to owe volumes, and when the answer of Whole or Fit has changed.
 	Stocked()
 	// FetchBlocks returns at least one and at most count blocks that have passed a check, and any of their manifests, if those are wanted.

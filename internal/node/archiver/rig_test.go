@@ -48,6 +48,7 @@ type rig struct {
 	withheld   atomic.Pointer[batch.ID] // no other node has it
 	alsoLost   sync.Map                 // more such batches
 	absent     atomic.Bool              // some node is
+	following  atomic.Bool              // that node answers, and has every block
 	searches   atomic.Int64             // for blocks and columns
 	inVain     atomic.Int64             // those for a batch that is withheld
 	searchTime atomic.Int64             // that each takes
@@ -184,6 +185,10 @@ func (m *member) Absent() (ids []sign.PublicKey) {
 		ids = append(ids, m.rig.Genesis.Pools[3][1].Key)
 	}
 	return ids
+}
+
+func (m *member) HasReached(context.Context, sign.PublicKey, uint64) bool {
+	return m.rig.following.Load()
 }
 
 func (m *member) Stocked() {}
