@@ -13,4 +13,7 @@ Letting the clock keep the spell was rejected on paper, since liars could then s
 
 **Cost.** A ledger that is dated ahead, and has such a liar or very slow blocks, makes an empty block about every second until its next handover.
 
+**Attempts to break it.** An independent tester, a model, paused a dealer whose clock was a minute slow. The block that it got late looked like a liar's, and an idle ledger then made 29 blocks in 30 s.
+The count now ends at any block that is dated past the dealer's slow limit, which most dealers accept only by their true clocks: `TestADealerWithASlowClockSoonStopsKeepingTime`.
+
 **Tests.** `TestALiarCannotPutOffTheDrawOfAnIdleLedger` fails without the fix. It drives the agenda alone, and was not shown on real processes.

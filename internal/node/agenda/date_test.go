@@ -157,3 +157,25 @@ func TestALiarCannotPutOffTheDrawOfAnIdleLedger(t *testing.T) {
 		t.Errorf("after two rounds' time the draw is still %d s off", (due-s.Tip.TimeMs)/1000)
 	}
 }
+
+// The ledger is dated rightly, and only seems ahead to this dealer. It got one block late, which looks like a liar's.
+func TestADealerWithASlowClockSoonStopsKeepingTime(t *testing.T) {
+	for _, late := range []time.Duration{27 * time.Second, 10 * time.Minute} {
+		s, dealer := new(*ledgertest.New(t, 4).State), New(4)
+		now := time.UnixMilli(int64(s.Tip.TimeMs)).Add(-time.Hour)
+		dealer.Saw(&s.Tip, now)
+		now = now.Add(late)
+		dealer.Saw(&s.Tip, now)
+		blocks := 0
+		for range 200 {
+			now = now.Add(time.Second)
+			if !dealer.Idle(s, now) {
+				s.Tip.TimeMs, blocks = uint64(now.Add(time.Hour).UnixMilli()), blocks+1
+				dealer.Saw(&s.Tip, now)
+			}
+		}
+		if blocks > 1 {
+			t.Errorf("after a block that came %v late, it called for %d more", late, blocks)
+		}
+	}
+}
