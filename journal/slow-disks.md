@@ -16,7 +16,7 @@ The pipeline also shed whatever had queued for 3 s. Each refusal halves a member
 | **Dealers say how long their writes take** | Chosen. Nothing changes while writes take under 0.25 s, so the other overloads meet the same window as before. |
 
 **The design.** Once a trade has waited half a second, the gateway asks each dealer for its slowest recent write, twice a second at most. It takes the slowest of the quickest quorum within reach, which liars cannot raise.
-Four times the excess is taken off each trade's age, and added to the wait in the queue. That ends at 8 s, or at the time in which the dealers answer 4,096 places, since full batches cannot grow. An older dealer refuses the question, and counts as quick.
+Four times the excess is taken off each trade's age, and added to the wait in the queue. That ends at 20 s, or at the time in which the dealers answer 4,096 places, since full batches cannot grow. An older dealer refuses the question, and counts as quick.
 
 | | Before | After |
 |---|---|---|
@@ -24,6 +24,15 @@ Four times the excess is taken off each trade's age, and added to the wait in th
 | The longest spell with no receipt | 18 and 19 s | 6 and 7 s |
 | The backlog drained in | 356 and 394 s | 11 and 11 s |
 
-**Cost.** If the disks are truly overloaded at a low rate, trades wait up to 8 s longer before any is refused, and some attempts outlast the SDK's 15 s and are sent again.
+**The bound** was first 8 s, so that a trade would fit the SDK's attempt of 15 s. That was wrong: with such disks the block alone takes that long, and a call that is sent again joins its trade. These are one simulated run each, with syncs twice as slow as above.
+
+| The most that is allowed | Median wait | The backlog drained in |
+|---|---|---|
+| Nothing | 459 s | Not within 18 min |
+| 8 s | 79 s | 770 s |
+| **20 s** | 33 s | 33 s |
+| 20 s, and attempts of 45 s | 21 s | 21 s |
+
+**Cost.** If the disks are truly overloaded at a low rate, trades wait up to 20 s longer before any is refused, and some attempts outlast the SDK's 15 s and are sent again.
 
 **What is left.** A block still takes three syncs in a row, so on the real disk there are spells of 10 to 15 s with no receipt.
