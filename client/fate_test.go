@@ -30,7 +30,7 @@ func TestBindsGoesByTheKeysThatATradeNames(t *testing.T) {
 		g.must(err)
 		_, err = m.Save(ctx, inTime)
 		g.must(err)
-		g.replaceKeysOf(replaced, profile)
+		g.inFlight(func() { g.replaceKeysOf(replaced, profile) })
 		_, err = m.Save(ctx, late)
 		g.must(err)
 
@@ -248,14 +248,17 @@ func TestASaleWhoseKeysWereRetiredUnsentIsMadeWithTheNewOnes(t *testing.T) {
 
 // atSubmit has both gateways call a function before they take a trade.
 func (g *grid) atSubmit(do func() error) {
-	v := vice{gate: func(_ context.Context, procedure string) error {
+	g.bad.set(beforeSubmit(do))
+	g.good.set(beforeSubmit(do))
+}
+
+func beforeSubmit(do func() error) vice {
+	return vice{gate: func(_ context.Context, procedure string) error {
 		if procedure != api.GatewayServiceSubmitProcedure {
 			return nil
 		}
 		return do()
 	}}
-	g.bad.set(v)
-	g.good.set(v)
 }
 
 func TestRecoveryMendsADamagedSlip(t *testing.T) {

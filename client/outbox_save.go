@@ -122,15 +122,11 @@ func (o *Outbox) yieldToSaved(ctx context.Context, path string, s *slip, receipt
 
 // receiptOfRetired returns the receipt of a draft that names retired keys, or that refusal if it is not saved.
 func (o *Outbox) receiptOfRetired(ctx context.Context, s *slip, retired error) (*Receipt, error) {
-	m := o.member
-	// The absence is proven after the retirement, so any block that saves the trade comes after it too.
-	receipt, err := anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*Receipt, error) {
-		return m.confirmedAt(ctx, g, s.ID)
-	})
-	if err != nil {
+	receipt, err := o.member.receiptOfRetired(ctx, s.ID, retired)
+	if errors.Is(err, errRetired) {
+		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", err, s.ID)
+	} else if err != nil {
 		return nil, s.pending(err)
-	} else if receipt == nil {
-		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", retired, s.ID)
 	}
 	return receipt, nil
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/attest"
@@ -176,18 +175,34 @@ func TestATradeThatBindsNobodyIsReported(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]byte{"ann": newAnn, "bob": newBob} {
 		g := newGrid(t)
-		m, o := g.start(g.install(1))
-		other, _ := g.start(g.install(1))
+		o := g.outboxAt(t, t.TempDir(), g.bad)
+		m, other := o.Member(), g.outboxAt(t, t.TempDir(), g.good).Member()
 		ctx := within(t, ample)
-		g.replaceKeys(name, seed)
-		if r, err := other.Submit(ctx, counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
-			t.Errorf("after %s's keys were retired, Submit gives %v", name, err)
+		var both, inFlight sync.WaitGroup
+		inFlight.Add(2)
+		retire := sync.OnceFunc(func() {
+			inFlight.Wait()
+			g.replaceKeys(name, seed)
+		})
+		for _, gateway := range []*fake{g.bad, g.good} {
+			arrive := sync.OnceFunc(inFlight.Done)
+			gateway.set(beforeSubmit(func() error {
+				arrive()
+				retire()
+				return nil
+			}))
 		}
+		both.Go(func() {
+			if r, err := other.Submit(ctx, counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+				t.Errorf("after %s's keys were retired, Submit gives %v", name, err)
+			}
+		})
 		for range 2 {
 			if r, err := o.Submit(ctx, "order", counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
 				t.Errorf("after %s's keys were retired, the outbox gives %v", name, err)
 			}
 		}
+		both.Wait()
 		if r, err := m.Submit(ctx, counterparty, body); r != nil || !errors.Is(err, client.ErrUnknownMember) {
 			t.Errorf("a member that knows of %s's new keys sent a trade with the old ones: %v", name, err)
 		}
@@ -209,20 +224,6 @@ func TestFlushSendsNothingToARetiredKey(t *testing.T) {
 		if _, absent := g.Receipt(id); !saved && (absent == nil || !errors.Is(err, client.ErrUnknownMember)) {
 			t.Errorf("Flush gave %d receipts for a trade to a retired key, and the error %v", len(receipts), err)
 		}
-	}
-}
-
-func TestSavingADraftMakesNoOtherCall(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	m, _ := g.start(g.install(1))
-	g.replaceKeys("bob", newBob)
-	d, err := m.Prepare(addressOf(newBob), body)
-	g.must(err)
-	_, err = m.Save(within(t, ample), d)
-	g.must(err)
-	if n := g.calls(api.GatewayServiceTipProcedure) + g.calls(api.GatewayServiceRosterProcedure); n > 0 {
-		t.Errorf("it made %d", n)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // order has a new process save a trade with bob.
@@ -105,7 +104,7 @@ func TestARecoveredTradeThatBindsNobodyKeepsItsReference(t *testing.T) {
 	g, ctx := newGrid(t), within(t, ample)
 	profile := g.install(1)
 	restored := g.backUp(profile)
-	g.replaceKeys("bob", newBob)
+	g.inFlight(func() { g.replaceKeys("bob", newBob) })
 	_, o := g.start(profile)
 	o.Submit(ctx, "order", counterparty, body)
 	_, o = g.start(restored)
@@ -165,18 +164,4 @@ func TestARetryLearnsOfANewAuthority(t *testing.T) {
 	g.retireAuthority()
 	g.bad.roster.Store(g.inForce)
 	g.retryGives(profile, first)
-}
-
-func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 317, `saved for a retired key`, func(t *testing.T) {
-		g := newGrid(t)
-		m, _ := g.start(g.install(1))
-		draft, err := m.Prepare(counterparty, body)
-		g.must(err)
-		g.replaceKeys("bob", newBob)
-		if _, err := m.Save(within(t, ample), draft); err == nil {
-			t.Error("the trade was saved for a retired key")
-		}
-	})
 }

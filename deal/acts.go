@@ -16,26 +16,39 @@ const DefaultValidity = 15 * time.Minute
 // Propose returns the member's offer of a deal of which it is the seller or the buyer. It saves nothing,
 // and needs the network only if the roster at hand lacks a party.
 //
-// A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from now. A caller that
+// A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from [client.Member.Now]. A caller that
 // sets both gets the same deal from every call, so an offer that it makes again after a crash counts once.
-func Propose(ctx context.Context, m *client.Member, terms Terms) (*Offer, error) {
+func Propose(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err error) {
 	if terms.Nonce == (Nonce{}) {
 		rand.Read(terms.Nonce[:])
 	}
-	terms.Start, terms.End, terms.Expires = terms.Start.UTC(), terms.End.UTC(), orDefault(terms.Expires)
+	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
+	if terms.Expires, err = expiry(ctx, m, terms.Expires); err != nil {
+		return nil, err
+	}
 	return propose(ctx, m, &Offer{Kind: KindDeal, Terms: terms})
 }
 
-// ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is DefaultValidity from now.
+// ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is as for Propose.
 func ProposeCancel(ctx context.Context, m *client.Member, terms *Terms, expires time.Time) (*Offer, error) {
-	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: orDefault(expires)})
+	expires, err := expiry(ctx, m, expires)
+	if err != nil {
+		return nil, err
+	}
+	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: expires})
 }
 
-func orDefault(expires time.Time) time.Time {
-	if expires.IsZero() {
-		expires = time.Now().Add(DefaultValidity)
+// expiry returns that of a new offer, and refuses one that has passed. It counts by the ledger's time, which will judge it.
+func expiry(ctx context.Context, m *client.Member, given time.Time) (time.Time, error) {
+	given = given.Truncate(time.Second).UTC()
+	if time.Now().Before(given) {
+		return given, nil
 	}
-	return expires.Truncate(time.Second).UTC()
+	now, err := m.Now(ctx)
+	if err != nil || given.IsZero() {
+		return now.Add(DefaultValidity).Truncate(time.Second).UTC(), err
+	}
+	return given, checkOpen(given, now)
 }
 
 func propose(ctx context.Context, m *client.Member, o *Offer) (_ *Offer, err error) {
@@ -47,9 +60,6 @@ func propose(ctx context.Context, m *client.Member, o *Offer) (_ *Offer, err err
 	if err := o.Sign(m.Keys()); err != nil {
 		return nil, err
 	}
-	if err := o.checkOpen(); err != nil {
-		return nil, err
-	}
 	if _, known := m.Ledger().Roster().ByName(o.Taker()); !known {
 		if _, err := m.Resolve(ctx, o.Taker()); err != nil {
 			return nil, err
@@ -59,10 +69,10 @@ func propose(ctx context.Context, m *client.Member, o *Offer) (_ *Offer, err err
 }
 
 // checkOpen spares a trade that would be refused. Only the block's time decides.
-func (o *Offer) checkOpen() error {
-	if now := time.Now().UTC(); !now.Before(o.Deadline()) {
+func checkOpen(deadline, now time.Time) error {
+	if !now.Before(deadline) {
 		return ErrExpiredOffer.Errorf("the offer expired at %s, and this machine's clock says %s; a new offer is needed",
-			o.Deadline().Format(time.RFC3339), now.Format(time.RFC3339))
+			deadline.Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 	}
 	return nil
 }
@@ -100,7 +110,7 @@ func CheckAcceptableAs(ctx context.Context, outbox *client.Outbox, o *Offer, cal
 	if refusal == nil && name != o.Taker() {
 		return ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
 	} else if refusal == nil {
-		refusal = o.checkOpen()
+		refusal = checkOpen(o.Deadline(), time.Now())
 	}
 	if !client.IsFinal(refusal) {
 		return refusal

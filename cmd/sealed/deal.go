@@ -46,7 +46,6 @@ func (c *dealOffer) Validate() error {
 
 func (c *dealOffer) Run(ctx context.Context) error {
 	const quarter = 15 * time.Minute
-	start := cmp.Or(c.Start, time.Now().Truncate(quarter).Add(quarter))
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	return c.with(func(member *client.Member) error {
@@ -54,9 +53,15 @@ func (c *dealOffer) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		now, err := member.Now(ctx)
+		if err != nil {
+			return err
+		}
+		// Delivery goes by the true time. Of two clocks that differ, the ledger's can only be ahead of that.
+		start := cmp.Or(c.Start, now.Add(min(time.Since(now), 0)).Truncate(quarter).Add(quarter))
 		terms := deal.Terms{
 			Seller: name, Buyer: c.To, Price: c.Price, AmountWh: c.Wh, Note: c.Note,
-			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: time.Now().Add(c.ValidFor),
+			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: now.Add(c.ValidFor),
 		}
 		if c.Buy {
 			terms.Seller, terms.Buyer = c.To, name
@@ -122,7 +127,11 @@ type dealCancel struct {
 
 func (c *dealCancel) Run(ctx context.Context) error {
 	return c.withTerms(ctx, func(ctx context.Context, member *client.Member, terms *deal.Terms) error {
-		return printOffer(deal.ProposeCancel(ctx, member, terms, time.Now().Add(c.ValidFor)))
+		now, err := member.Now(ctx)
+		if err != nil {
+			return err
+		}
+		return printOffer(deal.ProposeCancel(ctx, member, terms, now.Add(c.ValidFor)))
 	})
 }
 

@@ -43,7 +43,11 @@ func sell(ts *testscript.TestScript, _ bool, args []string) {
 	defer cancel()
 	draft, err := seller.Prepare(to, body)
 	ts.Check(err)
-	_, err = seller.Save(ctx, draft) // Submit would refuse those that bind nobody
+	// A Ledger that has a roster would refuse those that bind nobody.
+	careless, err := client.Connect(seller.Ledger().Genesis(), client.Options{Gateways: seller.Ledger().Gateways()})
+	ts.Check(err)
+	defer careless.Close()
+	_, err = careless.Member(seller.Keys()).Save(ctx, draft)
 	ts.Check(err)
 }
 

@@ -64,9 +64,9 @@ func (a *Agent) bindKey(key, reference string) error {
 	if key == "" {
 		return nil
 	}
-	name := answerName("accept", key)
 	var first answer
-	switch err := a.answers.read(name, &first); {
+	name, err := a.answers.find("accept", key, &first)
+	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged):
 	case err != nil:
 		return err

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -122,8 +123,11 @@ func (a *Agent) Close() {
 // Serve answers callers and drains the queue until the context ends. Callers that
 // are waiting for a receipt are then told that their trades are queued.
 func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
+	var erasing sync.WaitGroup
+	defer erasing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	erasing.Go(func() { a.answers.keepErasing(ctx) })
 	stop := a.queue.start()
 	defer stop()
 	server := &http.Server{

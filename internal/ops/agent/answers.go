@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
@@ -10,51 +12,106 @@ import (
 )
 
 // answers remembers the Idempotency-Keys of the operations on deals. Those of plain trades are the SDK's references.
-type answers struct{ records }
+type answers struct {
+	records
+	signing namedLocks // by a bare key
+}
 
 // An answer is what the first request under a key asked for, and the offer that it got, if any.
 type answer struct {
-	Request string      `json:"request"` // a fingerprint
-	Offer   *deal.Offer `json:"offer,omitempty"`
+	Request string      `json:"request"`         // a fingerprint; empty once the offer's terms are erased
+	Offer   *deal.Offer `json:"offer,omitempty"` // then with no more of them than the nonce and the expiry
 
 	Reference string `json:"reference,omitempty"` // of the offer that it accepts
 }
 
 func answerName(operation, key string) string { return fingerprint([]string{operation, key}) }
 
-// once returns what propose gave for the first request under a key. A request that fails does not use up its key.
-func (s answers) once(operation, key string, request any, propose func() (*deal.Offer, error)) (*deal.Offer, error) {
-	if key == "" {
-		offer, err := propose()
-		return offer, err
+// find reads the answer under any spelling of a key, and returns its name, or else the name for the key as it is.
+func (s *answers) find(operation, key string, first *answer) (name string, _ error) {
+	for _, spelling := range append([]string{key}, client.Spellings(key)...) {
+		name = answerName(operation, spelling)
+		if err := s.read(name, first); !errors.Is(err, fs.ErrNotExist) {
+			return name, err
+		}
 	}
-	name, asked := answerName(operation, key), fingerprint(request)
+	return answerName(operation, key), fs.ErrNotExist
+}
+
+// An offering is a request to sign an offer.
+type offering struct {
+	operation, key string
+	request        any
+	expires        time.Time // as the request gives it, or zero
+	terms          func() (deal.Terms, error)
+	sign           func(deal.Terms) (*deal.Offer, error)
+}
+
+// once returns the offer that the first request under a key got. A request that fails does not use up its key.
+func (s *answers) once(o offering) (*deal.Offer, error) {
 	var first answer
-	err := s.read(name, &first)
-	if errors.Is(err, fs.ErrNotExist) {
-		var offer *deal.Offer
-		offer, err = propose()
-		if err == nil {
-			err = s.create(name, answer{Request: asked, Offer: offer})
-		}
-		if !errors.Is(err, fs.ErrExist) {
-			return offer, err
-		}
-		err = s.read(name, &first)
+	name, asked, err := "", fingerprint(o.request), fs.ErrNotExist
+	if o.key != "" {
+		defer s.signing.lock(client.Spellings(o.key)[0])()
+		name, err = s.find(o.operation, o.key, &first)
 	}
+	isNew := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case errors.Is(err, errDamaged):
+		return nil, errDamaged.Errorf("%s fails its checksum, so an offer may have been signed under this key; "+
+			"once you know that it has expired unaccepted, remove the file, and repeat the request", s.path(name))
+	case err != nil && !isNew:
+		return nil, err
+	case first.Request == asked:
+		return first.Offer, plain.SyncDir(s.dir) // its writer may not have got that far
+	}
+	terms, err := o.terms()
 	if err != nil {
 		return nil, err
+	} else if !isNew {
+		return first.withTerms(terms, o)
 	}
-	if first.Request != asked {
-		return nil, errKeyTaken(key)
+	offer, err := o.sign(terms)
+	if err == nil && o.key != "" {
+		err = s.create(name, answer{Request: asked, Offer: offer})
 	}
-	return first.Offer, plain.SyncDir(s.dir) // its writer may not have got that far
+	return offer, err
+}
+
+// withTerms returns an answer's offer if its signature is of these terms, however the request has spelled them.
+func (a answer) withTerms(terms deal.Terms, o offering) (*deal.Offer, error) {
+	offer := *a.Offer
+	terms.Nonce, terms.Expires, terms.Start, terms.End = offer.Nonce, offer.Expires, terms.Start.UTC(), terms.End.UTC()
+	offer.Terms = terms
+	if _, err := offer.Body(); err != nil || !o.expires.IsZero() && o.expires.Unix() != offer.Deadline().Unix() {
+		return nil, errKeyTaken(o.key)
+	}
+	return &offer, nil
+}
+
+// keepErasing erases the terms of expired offers each hour, until the context ends. A repeat brings them again.
+func (s *answers) keepErasing(ctx context.Context) {
+	for ctx.Err() == nil {
+		names, _ := s.names() // what fails is tried again
+		for i := 0; i < len(names) && ctx.Err() == nil; i++ {
+			var a answer
+			if s.read(names[i], &a) == nil && a.Offer != nil && a.Request != "" && time.Now().After(a.Offer.Deadline()) {
+				a.Request, a.Offer.Terms = "", deal.Terms{Nonce: a.Offer.Nonce, Expires: a.Offer.Expires}
+				_ = s.replace(names[i], a)
+			}
+		}
+		select {
+		case <-time.After(time.Hour):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // has reports whether a key is known to have been used for this request.
-func (s answers) has(operation, key string, request any) bool {
+func (s *answers) has(operation, key string, request any) bool {
 	var first answer
-	return s.read(answerName(operation, key), &first) == nil && first.Request == fingerprint(request)
+	_, err := s.find(operation, key, &first)
+	return err == nil && first.Request == fingerprint(request)
 }
 
 func errKeyTaken(key string) error {

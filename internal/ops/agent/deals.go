@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/crypto/digest"
 )
 
 func (a *Agent) routeDeals(api huma.API) {
@@ -59,7 +60,17 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	if p.Side == "buy" {
 		terms.Seller, terms.Buyer = p.To, name
 	}
-	offer, err := a.answers.once("offer", in.Key, p, func() (*deal.Offer, error) { return deal.Propose(ctx, a.member, terms) })
+	// An offer that names its expiry is so the same deal again, though the record of its key was lost with a disk.
+	if in.Key != "" {
+		secret := a.member.Keys().Signer().Seed()
+		nonce := digest.Sum(digest.OfferNonce, secret[:], []byte(client.Spellings(in.Key)[0]))
+		terms.Nonce = deal.Nonce(nonce[:])
+	}
+	offer, err := a.answers.once(offering{
+		operation: "offer", key: in.Key, request: p, expires: p.Expires,
+		terms: func() (deal.Terms, error) { return terms, nil },
+		sign:  func(terms deal.Terms) (*deal.Offer, error) { return deal.Propose(ctx, a.member, terms) },
+	})
 	return &reply[*deal.Offer]{offer}, err
 }
 
@@ -70,15 +81,20 @@ type cancelInput struct {
 }
 
 func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*deal.Offer], error) {
-	offer, err := a.answers.once("cancel", in.Key, []any{in.ID, in.Expires.Unix()}, func() (*deal.Offer, error) {
-		_, verdict, err := deal.Read(ctx, a.member, in.ID)
-		if err != nil {
-			return nil, err
-		}
-		if verdict.Terms == nil {
-			return nil, client.ErrMalformed.Errorf("trade %v holds no deal; its kind is %s", in.ID, verdict.Kind)
-		}
-		return deal.ProposeCancel(ctx, a.member, verdict.Terms, in.Expires)
+	offer, err := a.answers.once(offering{
+		operation: "cancel", key: in.Key, request: []any{in.ID, in.Expires.Unix()}, expires: in.Expires,
+		terms: func() (deal.Terms, error) {
+			_, verdict, err := deal.Read(ctx, a.member, in.ID)
+			if err != nil {
+				return deal.Terms{}, err
+			} else if verdict.Terms == nil {
+				return deal.Terms{}, client.ErrMalformed.Errorf("trade %v holds no deal; its kind is %s", in.ID, verdict.Kind)
+			}
+			return *verdict.Terms, nil
+		},
+		sign: func(terms deal.Terms) (*deal.Offer, error) {
+			return deal.ProposeCancel(ctx, a.member, &terms, in.Expires)
+		},
 	})
 	return &reply[*deal.Offer]{offer}, err
 }

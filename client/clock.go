@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+)
+
+// clockSlack is how far this machine's clock may be from the ledger's time, and still stand for it.
+const clockSlack = 2 * time.Second
+
+// Now returns the time that a trade would be given now, by which every expiry is judged. That is this machine's time,
+// unless a block shows it to be wrong. An idle ledger is asked for an empty block. If the ledger does not answer within
+// twice the Patience, this machine's time is all there is. Now fails only if every gateway refuses the member's clock.
+func (m *Member) Now(ctx context.Context) (time.Time, error) {
+	wait := 2 * m.ledger.options.Patience
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	tip, err := m.freshTip(ctx)
+	if err == nil && time.Since(blockTime(tip)) > clockSlack {
+		tip, err = m.datedTip(ctx, blockTime(tip).Add(time.Millisecond))
+	}
+	switch {
+	case errors.Is(err, code.Unauthenticated):
+		return time.Time{}, code.Unauthenticated.Errorf("no gateway takes this machine's time; check its clock (%v)", err)
+	case err != nil || time.Since(blockTime(tip)).Abs() <= clockSlack:
+		return time.Now(), nil
+	}
+	return blockTime(tip), nil
+}

@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"testing"
+
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+// findsBesideACopy has the reader of ann's first trade save one of its own with her tag. She then makes another.
+func findsBesideACopy(t *testing.T, from uint64) {
+	s := newSite(t, 4)
+	drafts, _ := s.Trade(1, 100)
+	copied := *drafts[0]
+	copied.Birth++
+	copied.Author = readtest.Counterparty.Address().Sign
+	copied.Sign(readtest.Counterparty, s.Genesis.ID())
+	if _, err := s.Save(0, s.Splitter().Split(&copied)); err != nil {
+		t.Fatal(err)
+	}
+	s.Trade(1, 100)
+	var last uint64
+	for e, err := range s.as(readtest.Author).Find(within(t, ample), from, false) {
+		if last = e.Position; err != nil || last == 2 {
+			t.Errorf("a stranger's trade is listed, or the search fails: %v", err)
+		}
+	}
+	if last != 3 {
+		t.Errorf("the search ends at %d", last)
+	}
+}
+
+func TestFindListsNoCopyOfATag(t *testing.T) {
+	t.Parallel()
+	findsBesideACopy(t, 1)
+}
+
+func TestFindListsNoCopyOfATagFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 423, `a stranger's trade is listed`, func(t *testing.T) { findsBesideACopy(t, 2) })
+}

@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+func proposal(start string, expires time.Time) []byte {
+	return fmt.Appendf(nil, `{"to": "bob", "side": "sell", "amount_wh": 1, "price_millionths_per_kwh": 1, "note": "confidential",
+		"start": %q, "end": "2030-01-02T00:00:00Z", "expires": %q}`, start, expires.UTC().Format(time.RFC3339))
+}
+
+func TestAnAgentSignsOneOfferForAKey(t *testing.T) {
+	t.Parallel()
+	g, expires := newGrid(t), time.Now().Add(time.Hour)
+	call, afterLostDisk := g.serveAgent(g.install(1)), g.serveAgent(g.install(1))
+	var first, quoted, inUTC, lost, other deal.Offer
+	call("POST /v1/offers", "k", proposal("2030-01-01T02:00:00+02:00", expires), &first)
+	call("POST /v1/offers", `"k"`, proposal("2030-01-01T02:00:00+02:00", expires), &quoted)
+	call("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", expires), &inUTC)
+	afterLostDisk("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", expires), &lost)
+	for how, again := range map[string]deal.Offer{"in quotes": quoted, "in UTC": inUTC, "after a lost disk": lost} {
+		if again.Deal != first.Deal {
+			t.Errorf("a repeat %s does not get the first offer", how)
+		}
+	}
+	if call("POST /v1/offers", "other", proposal("2030-01-01T00:00:00Z", expires), &other); other.Deal == first.Deal {
+		t.Error("another key gets the same deal")
+	}
+	for _, changed := range [][]byte{proposal("2030-01-01T01:00:00Z", expires), proposal("2030-01-01T00:00:00Z", expires.Add(time.Minute))} {
+		if status := call("POST /v1/offers", `"k"`, changed, nil); status != 409 {
+			t.Errorf("other terms under the key get %d", status)
+		}
+	}
+}
+
+func TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 421, `a second offer`, func(t *testing.T) {
+		g := newGrid(t)
+		var offers [2]deal.Offer
+		for i := range offers {
+			time.Sleep(time.Second)
+			g.serveAgent(g.install(1))("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i])
+		}
+		if offers[0].Deal != offers[1].Deal {
+			t.Error("the repeat got a second offer")
+		}
+	})
+}
+
+func TestAnAgentErasesTheTermsOfAnExpiredOffer(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	call := g.serveAgent(profile)
+	var first, again deal.Offer
+	var request []byte
+	repeatUntil(t, "an offer was signed before it expired", func() bool {
+		request = proposal("2030-01-01T00:00:00Z", time.Now().Add(2*time.Second))
+		return call("POST /v1/offers", "k", request, &first) == 200
+	})
+	time.Sleep(time.Until(first.Expires))
+	profile = g.backUp(profile)
+	call = g.serveAgent(profile)
+	repeatUntil(t, "the terms were erased", func() bool {
+		records, _ := filepath.Glob(filepath.Join(profile, "agent", "keys", "*"))
+		content, err := os.ReadFile(records[0])
+		return err == nil && !bytes.Contains(content, []byte("confidential"))
+	})
+	if call("POST /v1/offers", "k", request, &again); !reflect.DeepEqual(again, first) {
+		t.Errorf("the repeat gets %+v", again)
+	}
+}
+
+func TestAnOfferCountsFromTheLedgersTime(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{time.Hour, -9 * time.Minute} {
+		g := newGrid(t)
+		seal := func() { g.HandoverAgo(-ahead) }
+		seal()
+		var tips atomic.Int32
+		g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+			if procedure == api.GatewayServiceTipProcedure && tips.Add(1) == 3 { // which asks for a block
+				time.Sleep(2 * time.Millisecond)
+				seal()
+			}
+			return nil
+		}})
+		m := g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).Via("bad")
+		terms := g.offerToAnn(time.Now()).Terms
+		terms.Expires = time.Time{}
+		offer, err := deal.Propose(t.Context(), m, terms)
+		g.must(err)
+		if open := time.Until(offer.Expires) - ahead; (open - deal.DefaultValidity).Abs() > 2*time.Minute {
+			t.Errorf("with the ledger %v ahead, the offer is open for %v", ahead, open)
+		}
+
+		g.bad.set(refusing(client.ErrUnauthenticated))
+		g.good.set(refusing(client.ErrUnauthenticated))
+		if _, err := deal.Propose(t.Context(), m, terms); !errors.Is(err, client.ErrUnauthenticated) {
+			t.Errorf("with a clock that no gateway takes, the offer gives %v", err)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+// inFlight does something once, when the next trade has reached a gateway.
+func (g *grid) inFlight(do func()) {
+	once := sync.OnceFunc(do)
+	g.atSubmit(func() error {
+		once()
+		return nil
+	})
+}
+
+func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	running, _ := g.start(g.install(1))
+	inTime, err := running.Prepare(counterparty, body)
+	g.must(err)
+	_, err = running.Save(ctx, inTime)
+	g.must(err)
+	late, err := running.Prepare(counterparty, body)
+	g.must(err)
+	kept, err := running.Ledger().UnmarshalDraft(client.MarshalDraft(late))
+	g.must(err)
+	g.replaceKeys("bob", newBob)
+	height := len(g.Blocks())
+	time.Sleep(time.Second) // for which the last receipt vouches for the roster
+
+	for way, save := range map[string]func(*client.Member, *client.Outbox) (*client.Receipt, error){
+		"a running member": func(*client.Member, *client.Outbox) (*client.Receipt, error) { return running.Save(ctx, late) },
+		"a kept draft":     func(m *client.Member, _ *client.Outbox) (*client.Receipt, error) { return m.Save(ctx, kept) },
+		"Submit": func(m *client.Member, _ *client.Outbox) (*client.Receipt, error) {
+			return m.Submit(ctx, counterparty, body)
+		},
+		"an outbox": func(_ *client.Member, o *client.Outbox) (*client.Receipt, error) {
+			return o.Submit(ctx, "order", counterparty, body)
+		},
+	} {
+		if _, err := save(g.start(g.install(1))); !errors.Is(err, client.ErrUnknownMember) || len(g.Blocks()) > height {
+			t.Fatalf("%s saved a trade for a retired key, or gives %v", way, err)
+		}
+	}
+	if _, err := running.Save(ctx, inTime); err != nil {
+		t.Errorf("the trade that was saved in time gets no receipt: %v", err)
+	}
+}
+
+func TestAnAuthorThatIsNotAdmittedEncryptsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.replaceKeys("bob", newBob)
+	m, _ := g.start(g.install(newAnn))
+	if m.Submit(within(t, ample), counterparty, body); g.calls(submits) > 0 {
+		t.Error("the trade was sent")
+	}
+}
+
+func TestALedgerWithNoRosterEncryptsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 317, `sent to a retired key`, func(t *testing.T) {
+		g := newGrid(t)
+		g.replaceKeys("bob", newBob)
+		if g.as(readtest.Author).Submit(within(t, ample), counterparty, body); g.calls(submits) > 0 {
+			t.Error("the trade was sent to a retired key")
+		}
+	})
+}
+
+func TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	l := g.connect(t, client.Options{Roster: g.first, Patience: ample})
+	var saving sync.WaitGroup
+	for range 8 {
+		saving.Go(func() {
+			if _, err := l.Member(readtest.Author).Submit(within(t, ample), counterparty, body); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	saving.Wait()
+	if n := g.calls(api.GatewayServiceTipProcedure) + g.calls(api.GatewayServiceRosterProcedure); n != 1 {
+		t.Errorf("the members of one Ledger made %d other calls", n)
+	}
+}
