@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 )
@@ -228,4 +229,32 @@ func TestARecoveryRevivesNoReferenceThatIsForgottenMeanwhile(t *testing.T) {
 	if next, err := controller.SubmitTo(ctx, "order", "bob", always(body)); err != nil || next.ID == first.ID {
 		t.Errorf("the next order is not saved: %v", err)
 	}
+}
+
+// retryAfterALaterKey has a trade stay in flight while ann's keys are replaced, and be made again. The outbox is then rolled back.
+func retryAfterALaterKey(t *testing.T, second passage) {
+	l := newLife(t, 0)
+	c, u := l.copies[0], l.begin("order")
+	l.submit(c, u, delayed)
+	l.backups = []string{l.copyOf(c.dir)}
+	l.replaceOwnKeys()
+	l.submit(c, u, second)
+	l.restore(0, true)
+	late := l.post.inFlight[1:]
+	l.post.inFlight = l.post.inFlight[:1]
+	l.post.deliver()
+	l.submit(c, u, arrives)
+	l.post.inFlight = late
+	l.post.deliver()
+	l.judge()
+}
+
+func TestATradeThatALaterKeyHasMadeAgainIsNotCalledVoid(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) { retryAfterALaterKey(t, unanswered) })
+}
+
+func TestATradeThatALaterKeyHasInFlightIsNotCalledVoid(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 425, `doubles order`, func(t *testing.T) { retryAfterALaterKey(t, delayed) })
 }

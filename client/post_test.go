@@ -1,0 +1,107 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+)
+
+// A passage is what becomes of a trade that is sent. Unless it arrives, its sender crashes.
+type passage string
+
+const (
+	arrives    passage = "arrives"
+	dropped    passage = "is dropped"
+	unanswered passage = "is saved, and not answered"
+	delayed    passage = "stays in flight"
+)
+
+// A post is a gateway on connections in memory, which gives trades the passage that a test chooses.
+type post struct {
+	*fake
+	accepted chan net.Conn
+	open     context.Context
+
+	mu       sync.Mutex
+	passage  passage
+	crash    func()
+	inFlight [][]byte
+}
+
+// newSimulatedGrid returns a grid that needs no socket, and so can run in simulated time. Both of its gateways are the post.
+func newSimulatedGrid(t *testing.T) (*grid, *post) {
+	w, key := readtest.New(t, 4), sign.NewKey()
+	p := &post{accepted: make(chan net.Conn), open: t.Context()}
+	p.fake = &fake{Gateway: client.Gateway{Name: "post", Address: p.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}, fullPages: true}
+	server := api.NewServer(key, p, p.gate, slog.New(slog.DiscardHandler))
+	go api.Serve(server, p)
+	t.Cleanup(func() { server.Close() })
+
+	g := &grid{site: &site{World: w, bad: p.fake, good: p.fake}, t: t}
+	g.first = &client.Roster{
+		Ledger: w.Genesis.ID(), Number: 1, Gateways: []client.Gateway{p.Gateway},
+		Cards: []client.Card{{Name: "ann", Address: readtest.Author.Address()}, {Name: "bob", Address: counterparty}},
+	}
+	g.enact(g.first)
+	return g, p
+}
+
+func (p *post) expect(next passage, crash func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.passage, p.crash = next, crash
+}
+
+func (p *post) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch p.passage {
+	case arrives:
+		return p.fake.Submit(ctx, r)
+	case unanswered:
+		p.fake.Submit(ctx, r)
+	case delayed:
+		p.inFlight = append(p.inFlight, append([]byte(nil), r.Split...))
+	}
+	p.crash()
+	return nil, client.ErrUnavailable
+}
+
+// deliver saves the trades in flight, unless their epoch has ended.
+func (p *post) deliver() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, split := range p.inFlight {
+		p.fake.Submit(p.open, &api.SubmitRequest{Split: split})
+	}
+	p.inFlight = nil
+}
+
+func (p *post) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
+func (p *post) Close() error   { return nil }
+
+func (p *post) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.accepted:
+		return conn, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *post) dial(ctx context.Context, _ string) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case p.accepted <- far:
+		return near, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
