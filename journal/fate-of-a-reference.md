@@ -26,4 +26,4 @@ A refusal of a reference that may be saved leaves the outbox as `unavailable` or
 
 ## What it does not know
 
-With no network, a restored disk image passes for complete, so its agent can withdraw an entry that was saved after the image was taken ([316](bugs/316-a-disk-image-doubles-a-debt.md)). Entries that e4252846 stored as failed are not judged again.
+`Fate` takes a restored disk image at its word. So whatever gives a trade up asks `LearnFate`, which [looks the order's ID up](derived-ids.md).

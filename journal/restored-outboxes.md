@@ -59,6 +59,8 @@ Searches now pass over old ground, and would bring back forgotten references. So
 
 ## What remains
 
+[Derived IDs](derived-ids.md) have since cured these for the trades of later builds, and replaced the second position and the rules of the check.
+
 A retry can still make a second trade in these cases. `sealed member recover` cures the first three, and the runbook asks for it after every restoration.
 
 - **A disk image, or any copy outside Linux,** when the check is over its budget or gives up. At the grid's rate, 1,000 trades are a quarter of a minute. So is a snapshot of a running machine's memory.

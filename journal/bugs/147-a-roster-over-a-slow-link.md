@@ -34,7 +34,7 @@ By reading, a download also starts again if its gateway takes a new roster meanw
 
 **Attempts to break it.** An independent tester tried the first fix on real processes, in both SDKs, and broke its bound. Two lying gateways that come first in a member's order pass the lead between them with pages of one byte, since each change of leader resets the count of trials. The honest gateway is then never asked for a page: on a fast link, 8 of 26 submits failed at timeouts of 90 to 240 s, where the commit before took at most 11 s in 13 of 13. At 350 kbit/s, one byte also took the lead from an honest gateway whose first page was on its way. Go's `Close` during a download left connections open, and liars kept a TypeScript process alive for 10 minutes after its call had failed.
 
-No old, altered or endless roster was accepted. Calls kept their deadlines, and two changes during a download and a replaced key did no harm. The new tests passed 27 runs under the race detector. On a core that was overloaded on purpose, `TestSavingADraftMakesNoOtherCall` failed, as did `TestACallWithAShortTimeoutLearnsTheRoster` on the commit before. Both depend on real time.
+No old, altered or endless roster was accepted. Calls kept their deadlines, and two changes during a download and a replaced key did no harm. The new tests passed 27 runs under the race detector. On a core that was overloaded on purpose, `TestSavingADraftMakesNoOtherCall…` failed, as did `TestACallWithAShortTimeoutLearnsTheRoster` on the commit before. Both depend on real time.
 
 **Second fix.** In both SDKs, the next trial goes to the gateway that was asked for a page longest ago, which no change of leader affects. Only a full page wins the lead, and it counts towards the new leader's speed, so a trial that overlaps a change of leader is judged too. A lost trial keeps its page, so an honest gateway makes progress even if it never leads. Go's `Close` now waits for a download's requests and hangs up. Waiting alone still left 2 connections over HTTP/2.
 

@@ -18,4 +18,4 @@ The stamp's position is now also the name of an empty file, which is listed with
 
 These found nothing: eight retries at once in a restored profile; six recoveries under a timer that killed them, then a handover and a second restoration; another body under an old reference; and an old body under a new one. By reading, the tester found no way to link two trades by their marks. Slips that were restored without their stamp doubled a trade, as a backup of 8315baf's outbox would, when `recover` was not run.
 
-There remain [cases that no outbox can notice](../restored-outboxes.md#what-remains).
+The cases that no outbox can notice are [316](316-a-disk-image-doubles-a-debt.md).

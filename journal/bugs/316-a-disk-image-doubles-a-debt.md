@@ -4,12 +4,14 @@
 
 **Found by.** An independent reviewer, a model, by reading.
 
-**How it showed.** This is what [195](195-a-restored-member-doubled-a-debt.md) left. An image brings back the stamp itself, and a retry saves again.
+**How it showed.** This is what [195](195-a-restored-member-doubled-a-debt.md) left. An image brings back the stamp itself, and a retry saved again. So did a second running copy, and a retry beside a trade in flight, even after `member recover`.
 
-**Cause.** Nothing on the machine tells a rollback from a restart.
+**Cause.** Nothing on the machine tells a rollback from a restart, and each draft had a random ID.
 
-**Fix.** Each process holds its outbox against the ledger before it sends its first draft, if the ledger has grown by at most 20,000 trades, or 1,000 among 40,000 members. Beyond that only `member recover` finds the gap. [The design](../restored-outboxes.md#checking-an-outbox-that-seems-complete) has the other options.
+**Fix.** An order has one [derived ID](../derived-ids.md), so the ledger itself drops the repeat, however long it is. A search at each start was the first fix, and ended with its budget.
 
-**Cost.** A proof of the tip, and that search, for each process.
+**Left.** On a busy ledger, another body under a lost reference is saved, and so is the retry of a trade that an earlier build made. `member recover` cures both. One ID for all bodies would let the first counterparty read the second.
 
-**Tests.** `TestARestoredDiskImageDoublesNothing`. `TestARestoredDiskImageDoublesNothingOnALongLedger` is expected to fail.
+**Cost.** [Measured there](../derived-ids.md#what-it-costs): a dealer's check for duplicates grows with history.
+
+**Tests.** `TestARestoredDiskImageDoublesNothingOnALongLedger`, `TestTwoRunningCopiesSaveATradeInFlightOnce`, `TestNoRefusalTakesADiskImageAtItsWord` and `TestEveryAnswerAboutAReferenceAgreesWithSettlement`. `TestARestoredDiskImageRefusesAnotherBodyOnALongLedger` is expected to fail.

@@ -1,15 +1,17 @@
 # 317. `Prepare` and `Save` encrypt to a retired key
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** An independent reviewer, a model, by reading.
 
-**How it showed.** A program that keeps an address, and calls neither `Resolve` nor `Binds`, sends its trade to a stolen key with no error.
+**How it showed.** A program that kept an address, and called neither `Resolve` nor `Binds`, sent its trade to a stolen key with no error. So did `Submit`, with or without an outbox.
 
-**Cause.** `Save` makes one call, and asks for no roster.
+**Cause.** `Save` asked for no roster. TypeScript's `save` always has.
 
-**Fix.** None was tried. A proof of the tip before each `Save` would double the calls of the fastest path. Refusing only what the `Ledger` has seen retired would miss the plain case.
+**Fix.** `Save` proves the roster in force first, unless a proof or a new trade's receipt has shown it within the `Patience`. One call asks for all the members of a `Ledger`.
 
-**Cost.** None yet.
+**Left.** A `Ledger` that `Connect` was given no roster for, and that has resolved no name, is not guarded. `Open` always has one. Guarding it too was built, and undone: its first trade then waits for a roster of up to 4 MB, and it changed what five tests of stolen committees exercise.
 
-**Tests.** `TestSaveEncryptsNothingToARetiredKey` is expected to fail.
+**Cost.** A proof of the tip for a `Ledger` that has been idle for a second. None after `Resolve`, or under steady load.
+
+**Tests.** `TestSaveEncryptsNothingToARetiredKey` and `TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown`. `TestALedgerWithNoRosterEncryptsNothingToARetiredKey` is expected to fail.

@@ -1,0 +1,17 @@
+# 421. An offer's key was only a file
+
+**Status: fixed in part.**
+
+**Found by.** An independent reviewer, a model, by reading.
+
+**How it showed.** After a lost disk, a repeat signed a second offer. Old terms stayed on disk in the clear. The same instant in another time zone was `replayed`.
+
+**Cause.** The nonce was random, and the file held the whole offer and a hash of the request's text.
+
+**Fix.** The nonce is derived from the key, so a request that gives `expires` is always one deal. A repeat is known by the stored signature, so the terms are erased within an hour of the expiry.
+
+**Left.** The default expiry is part of a deal's ID, and an offer is on no ledger, so nothing can bring it back. Counting one deal for each nonce would change the verdict on saved trades. Requiring `expires` would break the documented request.
+
+**Cost.** The agent reads `agent/keys` each hour. An earlier build calls the repeat of an erased offer `replayed`.
+
+**Tests.** `TestAnAgentSignsOneOfferForAKey`, `TestAnAgentErasesTheTermsOfAnExpiredOffer`. `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk` is expected to fail.

@@ -1,0 +1,17 @@
+# 423. `find` lists a stranger's trade
+
+**Status: fixed in part.**
+
+**Found by.** An independent tester, a model, on real processes.
+
+**How it showed.** A past counterparty saved a trade of its own with the secret and the author's tag of an earlier one, and another birth. The first author's `find` listed it.
+
+**Cause.** The tag is bound to R alone.
+
+**Fix.** Such a trade's ID ends as the earlier one's does. `Find` reads it, and leaves it out unless the member is a party.
+
+**Left.** A search that begins after the earlier trade still lists the copy, and `read` opens it. Reading every match would show a gateway what was found. Binding the tag to the birth would hide new trades from earlier builds, and old tags could still be copied.
+
+**Cost.** 16 bytes of memory for each trade found, and a read for each copy.
+
+**Tests.** `TestFindListsNoCopyOfATag`. `TestFindListsNoCopyOfATagFromBeforeItsStart` is expected to fail.
