@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewater.example/sealed/api"
@@ -18,9 +20,16 @@ func TestAnAuthorThatIsRetiredInFlightGetsItsVerdict(t *testing.T) {
 	} {
 		g := newGrid(t)
 		m, _ := g.start(g.install(1))
-		g.replaceKeys("ann", newAnn)
+		var retired atomic.Bool
+		retire := sync.OnceFunc(func() {
+			g.replaceKeys("ann", newAnn)
+			retired.Store(true)
+		})
 		g.setBoth(vice{gate: func(_ context.Context, procedure string) error {
-			if slices.Contains(refused, procedure) {
+			if procedure == submits {
+				retire()
+			}
+			if retired.Load() && slices.Contains(refused, procedure) {
 				return client.ErrUnknownMember
 			}
 			return nil
