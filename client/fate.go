@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -86,7 +87,7 @@ func (o *Outbox) LearnFate(ctx context.Context, given Order) (Fate, error) {
 		err = o.readUnread(ctx)
 	}
 	if err != nil {
-		return InDoubt, undecided(err)
+		return InDoubt, o.unanswered(err)
 	}
 	o.respell(ord)
 	fate, _ := o.Fate(ord.Reference)
@@ -125,4 +126,16 @@ func undecided(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w (%w)", code.Unavailable.Errorf("the trade may be saved, so keep to its reference"), err)
+}
+
+// unanswered is undecided for a question about a reference that the folder lacks. But if every gateway refuses a member that
+// awaits no new key, it has been removed. It can then never ask, nor trade again, so an outbox that seems complete has the last word.
+func (o *Outbox) unanswered(err error) error {
+	m := o.member
+	_, wasAdmitted := m.ledger.Roster().ByKey(m.Address().Sign)
+	stamp, unread := o.stamp()
+	if code.Of(err) == code.UnknownMember && unread == nil && stamp.State != member.Restored && (wasAdmitted || len(m.former) == 0) {
+		return err
+	}
+	return undecided(err)
 }

@@ -69,7 +69,7 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 	m := o.member
 	if len(under) > 0 && m.ledger.followsRoster() { // the roster at hand may lack the counterparty
 		if _, _, err := m.RosterInForce(ctx); err != nil {
-			return false, undecided(err)
+			return false, o.unanswered(err)
 		}
 	}
 	for _, keys := range under {
@@ -78,7 +78,7 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			found, err = true, o.keep(ctx, t)
 		}
 		if err != nil && code.Of(err) != code.UnknownID {
-			return false, undecided(err)
+			return false, o.unanswered(err)
 		}
 	}
 	return found, nil

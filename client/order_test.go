@@ -258,3 +258,17 @@ func TestATradeThatALaterKeyHasInFlightIsNotCalledVoid(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 425, `doubles order`, func(t *testing.T) { retryAfterALaterKey(t, delayed) })
 }
+
+func TestARemovedMemberIsNotToldToRetry(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "earlier", body)
+	g.setBoth(refusing(client.ErrUnknownMember))
+	for dir, final := range map[string]bool{profile: true, g.backUp(profile): false} {
+		_, o := g.start(dir)
+		if _, err := o.SubmitTo(within(t, ample), "order", "bob", always(body)); client.IsFinal(err) != final {
+			t.Errorf("from a folder that seems complete: %v, the order gives %v", final, err)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func (o *Outbox) marked(reference string) (*slip, string, error) {
 func (o *Outbox) recovered(ctx context.Context, ord *order, void *slip) (*slip, error) {
 	if !ord.offline || !o.seemsComplete() {
 		if err := o.catchUp(ctx); err != nil {
-			return nil, undecided(err)
+			return nil, o.unanswered(err)
 		}
 	}
 	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {

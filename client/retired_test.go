@@ -34,7 +34,6 @@ func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
 	kept, err := running.Ledger().UnmarshalDraft(client.MarshalDraft(late))
 	g.must(err)
 	g.replaceKeys("bob", newBob)
-	height := len(g.Blocks())
 	time.Sleep(time.Second) // for which the last receipt vouches for the roster
 
 	for way, save := range map[string]func(*client.Member, *client.Outbox) (*client.Receipt, error){
@@ -47,7 +46,8 @@ func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
 			return o.Submit(ctx, "order", counterparty, body)
 		},
 	} {
-		if _, err := save(g.start(g.install(1))); !errors.Is(err, client.ErrUnknownMember) || len(g.Blocks()) > height {
+		_, err := save(g.start(g.install(1)))
+		if blocks := g.Blocks(); !errors.Is(err, client.ErrUnknownMember) || blocks[len(blocks)-1].Header.End() > 2 {
 			t.Fatalf("%s saved a trade for a retired key, or gives %v", way, err)
 		}
 	}

@@ -62,6 +62,7 @@ type entry struct {
 	content   string
 	keyless   bool
 	inherited bool // an earlier run queued it
+	unlinked  bool // a withdrawal that failed may have removed its file; that file's lock guards this
 
 	interrupt   func()    // ends the running attempt and waits for it; nil if none runs
 	withdrawals int       // under way; no attempt starts meanwhile
@@ -167,6 +168,13 @@ func (q *queue) add(r *request) (*entry, error) {
 	switch {
 	case queued && old.content != r.content():
 		return nil, errKeyTaken(r.Key)
+	case queued && old.unlinked:
+		r.QueuedAt = old.QueuedAt
+		if err := q.files.replace(r.Ticket, r); err != nil {
+			return nil, code.Unavailable.Errorf("the request is queued, but could not be written again (%v)", err)
+		}
+		old.unlinked = false
+		return old, nil
 	case queued:
 		return old, nil
 	case old == nil && full:
@@ -284,6 +292,7 @@ func (q *queue) discard(e *entry) error {
 		return errInDoubt.Errorf("this trade may be saved; repeat its request under the same Idempotency-Key, or else stop the agent and remove %s", q.files.path(e.Ticket))
 	}
 	if err := q.files.remove(e.Ticket); err != nil {
+		e.unlinked = true
 		return err
 	}
 	q.mu.Lock()

@@ -293,3 +293,19 @@ func TestWhatCannotBeKeptIsRefusedAndNeverSent(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatAfterAFailedWithdrawalIsOnDisk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		q, _ := startQueue(t, dir, newFakeLedger())
+		e := add(t, q, "a")
+		time.Sleep(time.Second)
+		must(t, os.RemoveAll(dir)) // so the file is gone, and the sync fails
+		if q.withdraw(t.Context(), e.Ticket) == nil {
+			t.Fatal("the withdrawal did not fail")
+		}
+		must(t, os.Mkdir(dir, 0o700))
+		add(t, q, "a")
+		must(t, q.load(e.Ticket, new(request)))
+	})
+}
