@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -25,14 +26,30 @@ func (r *handoverRig) lockOut(nodes ...*Process) {
 	}
 }
 
-// A winner offers and loses its data folder. It gets no block from then on.
+// misled links have one dealer say that the running attempt is over.
+type misled struct {
+	peer.Network
+	liar int
+}
+
+func (n misled) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	reply, err := n.Network.Call(ctx, to, m, request)
+	var s remote.StatusReply
+	if m == remote.Status && wire.Unmarshal(reply, &s) == nil && s.Seat == n.liar && s.Progress != nil {
+		s.Progress.Attempt++
+		reply = wire.Marshal(&s)
+	}
+	return reply, err
+}
+
+// A winner offers and loses its data folder. It gets no block from then on, and one dealer lies to it.
 func TestALaggingWinnerErasesItsKeysOnlyIfTheAttemptLapses(t *testing.T) {
 	for name, lapses := range map[string]bool{"it lapses": true, "it closes": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var lagging atomic.Bool
 			wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
-				return withheld{links, func(m peer.Method) bool { return p.Seat == 0 && lagging.Load() && m == remote.Blocks }}
+				return withheld{misled{links, 3}, func(m peer.Method) bool { return p.Seat == 0 && lagging.Load() && m == remote.Blocks }}
 			}
 			Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
 				r, winner := newHandoverRig(t, c), c.Nodes()[0]
