@@ -12,12 +12,14 @@
 
 Keeping unordered columns out of the history's log ([bug 45](45-unordered-batches-stay.md)) was not enough: a run with that alone failed, with 7.9 s for secrets and 17.5 s for key shares.
 
-What stays open is a slow sync while the next committee seals nothing, as when it needs that very dealer. Nothing then shows that the closing block is durable anywhere. Also, the copy of the keys that the handover keeps in memory goes only when the sync has ended.
+What stays open is a slow sync while the next committee seals nothing, as when it needs that very dealer. Nothing then shows that the closing block is durable anywhere. The copies in memory [no longer wait](501-a-hung-volume-kept-secrets-in-memory.md) for a sync of their own.
 
 Two cures for that were considered later, and neither was built.
 
 - **Erase once f + 1 dealers say that they hold the closing block.** That would pass the test below, where only two others are up. But f of them may lie. If the old committee then loses power, one disk has the only copy of a block that nobody has the keys to decide again, and the vault key goes with that disk. A seal proves f + 1 honest copies.
 - **Erase once a quorum of others say so.** That is as safe as a seal, but a quorum that holds the block and leaves out this dealer can seal without it. It gains only the time of that first block, and nothing in the test.
+
+A third [was built](../prototypes/erasing-on-the-kept-tip.patch): erase once the closing block is durable beside the key, where a dealer keeps its tip anyway. The test below then passes, but it was not taken. That test stalls only the history's syncs, and a disk that is slow under both folders would gain little. And that copy lacks the block's manifests, and a start may write an older tip over it. So the share would go before anybody is proven able to use the block that replaces it.
 
 **Tests.** Without the fix, `TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync` printed `the dealer still has its secrets 5 s after the closing block`. In `TestADealerReturnsWithNeitherItsOldSecretsNorTheClosingBlock` the dealer then loses power, and serves reads as one of only f + 1. The run of `make test-one-machine` was played once with the fix and its limits unchanged, on an overloaded machine, and passed: secrets stayed for at most 4.6 s, and key shares for 11.5 s. Nine erasures in it went by the seal.
 
