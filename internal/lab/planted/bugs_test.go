@@ -39,7 +39,7 @@ var bugs = []bug{
 	{"old secrets are not erased", []edit{
 		{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "false"},
 		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
-		{"internal/node/custody/custody.go", "k.participant.Forget(host.Sitting())", ""},
+		{"internal/node/custody/memory.go", "k.participant.Forget(host.Sitting())", ""},
 		{"internal/node/custody/sentry.go", "asking.askOne(dealers)", ""},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
@@ -47,7 +47,7 @@ var bugs = []bug{
 		{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 20_000"},
 		{"internal/protocol/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
 		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
-		{"internal/node/custody/custody.go", "k.participant.Forget(host.Sitting())", ""},
+		{"internal/node/custody/memory.go", "k.participant.Forget(host.Sitting())", ""},
 		{"internal/node/custody/sentry.go", "asking.askOne(dealers)", ""},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
@@ -158,7 +158,7 @@ var keysInGrace = bug{"old secrets outlast the closing block", []edit{
 	{"internal/protocol/handover/participant.go", "k.Epoch < s.sitting.Epoch", "k.Epoch < s.sitting.Epoch && p.late.elapsedMs(in.NowMs) >= 8_000"},
 	{"internal/protocol/handover/participant.go", "courier courier\n", "courier courier\nlate timer\n"},
 	{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
-	{"internal/node/custody/custody.go", "k.participant.Forget(host.Sitting())", ""},
+	{"internal/node/custody/memory.go", "k.participant.Forget(host.Sitting())", ""},
 	{"internal/node/custody/sentry.go", "asking.askOne(dealers)", ""},
 }, []string{"P12: a retired epoch's secrets outlived"}}
 
