@@ -15,3 +15,18 @@
 
 Dealers took 0, 5 and 6% more CPU, which is about the spread between runs of one commit. The waits follow the host more than the code. The later commit also has [the fixes up to daceb980](refused-work.md), so this does not say what each change costs.
 **20,000 trades a second takes many machines, and was not run.** The office's cost is in [proven-tables](proven-tables.md).
+
+## At 0e86aef1
+
+The method is the same. Relaying, the allowance for slow disks and a member's new choice of gateways have joined the path.
+
+| Pair | Commit | Dealers' CPU a trade, µs | Gateways' | Members' | Median, ms | Worst p99, ms | Core-seconds lost to the host |
+|---|---|---|---|---|---|---|---|
+| 1 | e4252846 | 5,397 | 593 | 2,086 | 307 | 1,162 | 20 |
+| 1 | 0e86aef1 | 5,476 | 570 | 1,934 | 224 | 500 | 3 |
+| 2 | e4252846 | 5,288 | 549 | 1,882 | 197 | 405 | 1 |
+| 2 | 0e86aef1 | 5,316 | 554 | 1,947 | 243 | 645 | 4 |
+| 3 | e4252846 | 5,614 | 563 | 1,864 | 181 | 396 | 1 |
+| 3 | 0e86aef1 | 5,659 | 565 | 1,856 | 170 | 353 | 1 |
+
+Dealers took 1% more. **This load uses no outbox,** so it leaves out [derived IDs](derived-ids.md#what-it-costs), whose cost grows with history.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -17,17 +18,19 @@ const (
 )
 
 // keepStaged writes an uploaded roster that is not yet served, unless it is on disk already.
-func (m *members) keepStaged(r *member.Roster) {
+func (m *members) keepStaged(r *member.Roster) error {
 	m.reloading.Lock()
 	defer m.reloading.Unlock()
 	named := r.Ref()
 	path := m.path + stagedInfix + fmt.Sprintf(stagedFormat, named.Number, named.Digest[:8])
 	if _, err := os.Stat(path); err == nil || r.Number <= m.roster.Load().Number {
-		return
+		return nil
 	}
 	if err := plain.Replace(path, r.JSON()); err != nil {
-		m.log.Warn("an uploaded roster cannot be written, so a restart would lose it; make the roster's folder writable", "error", err)
+		m.log.Warn("an uploaded roster cannot be written; make the roster's folder writable", "error", err)
+		return code.Unavailable.Errorf("this gateway cannot write roster %d, so a restart would lose it", r.Number)
 	}
+	return nil
 }
 
 // stagedFiles returns the number of the roster in each such file.

@@ -144,12 +144,17 @@ func TestAnUploadedRosterOutlastsARestartBeforeItsBlock(t *testing.T) {
 			Cards: append(slices.Clone(before.Cards), member.Card{Name: "newcomer", Address: r.members[rigMembers].Address(), Since: 2}),
 		}
 		next.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, next.Digest())}
+		own := filepath.Dir(r.roster)
+		r.must(os.Rename(own, own+".away"))
+		r.want(code.Unavailable, rosters.Upload(r.ctx, r.client, member.Serve(next)))
+		r.must(os.Rename(own+".away", own))
 		r.must(rosters.Upload(r.ctx, r.client, member.Serve(next)))
 
 		folder := t.TempDir()
-		r.must(os.CopyFS(folder, os.DirFS(filepath.Dir(r.roster))))
+		r.must(os.CopyFS(folder, os.DirFS(own)))
 		r.roster = filepath.Join(folder, filepath.Base(r.roster))
 		restarted := r.startGateway()
+		r.must(os.Rename(folder, folder+".away"))
 		r.with(func() {
 			r.inForce = next.Ref()
 			r.seal(ledger.Body{})
@@ -157,6 +162,11 @@ func TestAnUploadedRosterOutlastsARestartBeforeItsBlock(t *testing.T) {
 		_, err := restarted.Roster(r.ctx, r.as(0), &api.RosterRequest{AtLeast: 2})
 		r.must(err)
 		time.Sleep(time.Second)
+		r.must(os.Rename(folder+".away", folder))
+		time.Sleep(3 * rosterWait)
+		if kept, err := member.LoadRoster(r.roster, r.genesis); err != nil || !kept.Is(next.Ref()) {
+			t.Errorf("a write that failed is not repeated: %v", err)
+		}
 		if left := r.gateway.Load().members.stagedFiles(); len(left) > 0 {
 			t.Errorf("these stay: %v", left)
 		}

@@ -8,7 +8,7 @@
 
 **Cause.** A gateway kept an upload only in memory until a block named it.
 
-**Fix.** It writes the upload beside its own roster before it confirms, takes that up at a start, and removes it once its own file has caught up. It still serves none that no block has named.
+**Fix.** It writes the upload beside its own roster before it confirms, takes that up at a start, and removes it once its own file has caught up. It still serves none that no block has named. The first fix confirmed even when the write failed, as a second tester showed on a full disk. And a failed write of the roster in force was never repeated. It now is, every 2 s.
 
 Having `apply` wait until each gateway serves the roster was the other way. That reports the halt, and does not prevent it.
 
