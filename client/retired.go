@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +38,7 @@ func (l *Ledger) checkNotRetired(from, to Address) error {
 // A rosterNews is when a Ledger last had word, by a proof of the tip or a new trade's receipt, that it has the roster in force.
 type rosterNews struct {
 	at     atomic.Pointer[time.Time]
-	asking atomic.Pointer[context.Context] // ends when the call that last asked is done, or overdue
+	asking sync.Map // by gateway, a context that ends when the call that is asking it is done, or overdue
 }
 
 func (n *rosterNews) note() { n.at.Store(new(time.Now())) }
@@ -47,24 +48,23 @@ func (n *rosterNews) within(d time.Duration) bool {
 	return at != nil && time.Since(*at) < d
 }
 
-// refresh returns once the news is younger than the patience. One call asks for all, and another joins it in each patience.
-func (n *rosterNews) refresh(ctx context.Context, patience time.Duration, ask func() error) error {
+// refresh asks a gateway, unless the news is younger than the patience. One call asks for all, and another joins it in each patience.
+func (n *rosterNews) refresh(ctx context.Context, g *gateway, patience time.Duration, ask func() error) error {
 	for !n.within(patience) {
-		other := n.asking.Load()
-		if other != nil && (*other).Err() == nil {
-			select {
-			case <-(*other).Done():
-				continue
-			case <-ctx.Done():
-				return outOfTime(ctx, "before the roster in force was known")
-			}
-		}
 		turn, end := context.WithTimeout(context.Background(), patience)
-		if n.asking.CompareAndSwap(other, &turn) {
+		other, taken := n.asking.LoadOrStore(g, turn)
+		if !taken {
 			defer end()
+			defer n.asking.CompareAndDelete(g, turn)
 			return ask()
 		}
 		end()
+		select {
+		case <-other.(context.Context).Done():
+			n.asking.CompareAndDelete(g, other)
+		case <-ctx.Done():
+			return outOfTime(ctx, "before the roster in force was known")
+		}
 	}
 	return nil
 }
@@ -78,27 +78,32 @@ func (l *Ledger) noteNewReceipt(r *Receipt) {
 	}
 }
 
-// unlessRetired returns nothing if a draft may be sent, since a thief may hold keys that are retired. Otherwise it
-// returns the receipt that the trade has already, or an error. It asks for the roster unless the Ledger has just had word of it, or keeps none.
-func (m *Member) unlessRetired(ctx context.Context, d *Draft, isNew bool) (receipt *Receipt, err error) {
-	l := m.ledger
-	switch r := l.Roster(); {
-	case r == nil || r.Number == 0 || l.news.within(l.options.Patience):
-	case isNew:
-		err = l.news.refresh(ctx, l.options.Patience, func() error {
-			_, _, err := m.RosterInForce(ctx)
+// maySend reports whether a draft's parties are known to be in force, since a thief may hold keys that are retired. It asks the
+// gateway that would get the trade, unless the Ledger has just had word of the roster, or keeps none.
+func (m *Member) maySend(ctx context.Context, g *gateway, d *Draft) (bool, error) {
+	l, covered := m.ledger, true
+	if r := l.Roster(); r != nil && r.Number > 0 {
+		err := l.news.refresh(ctx, g, l.options.Patience, func() error {
+			tip, err := m.awaitedTip(ctx, g)
+			if covered = err == nil && (tip.Roster.Number == 0 || l.Roster().Speaks(l.verifier, tip.Roster)); covered {
+				_, err = m.rosterAt(ctx, tip)
+			}
 			return err
 		})
-	default: // it may be saved, and then needs no quorum
-		receipt, err = m.learnRosterOrReceipt(ctx, d.ID())
+		if err != nil {
+			return false, err
+		}
 	}
-	if receipt != nil || err != nil {
-		return receipt, err
-	}
-	if retired := l.checkNotRetired(Address{Sign: d.trade.Author}, d.trade.To); retired != nil {
+	return covered && l.checkNotRetired(Address{Sign: d.trade.Author}, d.trade.To) == nil, nil
+}
+
+// heldBack follows a refusal by maySend. It returns nothing if the draft only lacked the roster in force.
+func (m *Member) heldBack(ctx context.Context, d *Draft) (*Receipt, error) {
+	if retired := m.ledger.checkNotRetired(Address{Sign: d.trade.Author}, d.trade.To); retired != nil {
 		return m.receiptOfRetired(ctx, d.ID(), retired)
 	}
-	return nil, nil
+	_, _, err := m.RosterInForce(ctx)
+	return nil, err
 }
 
 // receiptOfRetired returns the receipt of a trade that names retired keys, or that refusal if it is not saved.

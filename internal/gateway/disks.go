@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/net/remote"
 )
 
 // While disks are full, this many places a second are still sent, to find out when there is room. The dealers that
@@ -53,4 +55,28 @@ func (e *epoch) giveUpIfOutOfRoom() {
 			s.recall()
 		}
 	}
+}
+
+// fullAskGap bounds how often a gateway that can prove no tip asks the dealers about their disks.
+const fullAskGap = 5 * time.Second
+
+// withFullDisks adds to the failure of a proof what the dealers last said of their disks. A member
+// that needs the proof sends no trade, and would otherwise never hear why saving has stopped.
+func (g *gateway) withFullDisks(ctx context.Context, failure error) error {
+	if full := g.fullDealers.Load(); full > 0 && code.Of(failure) == code.Unconfirmed {
+		failure = code.Unconfirmed.Errorf("too few dealers answer, and %d of them say that their disks are full", full)
+	}
+	g.fullAsks.Do(func() {
+		g.fullDealers.Store(0)
+		for _, dealer := range remote.Dealers(g.Network, g.verifier.Latest()) {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+				defer cancel()
+				if status, err := dealer.Status(ctx, remote.StatusRequest{Brief: true}); err == nil && status.Full {
+					g.fullDealers.Add(1)
+				}
+			}()
+		}
+	})
+	return failure
 }

@@ -63,7 +63,11 @@ func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipPr
 	g.tips.proving.Add(1)
 	proof, err := follow.ProveTip(ctx, g.Network, g.verifier, root)
 	g.tips.note(err)
-	return proof, err
+	if err != nil {
+		return nil, g.withFullDisks(ctx, err)
+	}
+	g.fullDealers.Store(0)
+	return proof, nil
 }
 
 func parseChallenge(data []byte) (digest.Hash, error) {
