@@ -1,20 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
-	"encoding/hex"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // An Order is a trade as its caller means it, whichever keys the two parties have.
@@ -57,7 +48,7 @@ func (o *Outbox) origin(ord *order, keys *Keys, latest ...Address) (_ share.Orig
 	for _, to := range append(ord.addresses(o.member.ledger.Roster()), latest...) {
 		if body, err := ord.Body(keys.Address(), to); err == nil {
 			mark, trade := markOf(ord.Reference), o.summary(keys, ID{}, to, body)
-			salt, err := o.saltOf(mark)
+			salt, err := o.saltOf(ord.Reference)
 			return share.Origin{Mark: mark, Order: digest.Sum(digest.OutboxOrder, salt[:], trade[:], []byte(ord.Caller))}, err == nil, err
 		}
 	}
@@ -84,17 +75,13 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 	return found, nil
 }
 
-// savedBy returns the trade that one of the member's keys has made of an order, unless its slip was deleted.
-func (o *Outbox) savedBy(ctx context.Context, ord *order, keys *Keys) (t *Trade, _ error) {
-	first, ok, err := o.origin(ord, keys)
-	for origin := &first; ok && origin != nil && err == nil; {
-		t, err = o.member.readOwn(ctx, keys.IDOf(o.member.ledger.verifier.Ledger(), *origin))
-		if t == nil || err != nil {
-			break
-		}
-		origin, err = o.successor(keys, origin.Mark, t.ID, t.Position)
+// savedBy returns the trade that one of the member's keys has made of an order.
+func (o *Outbox) savedBy(ctx context.Context, ord *order, keys *Keys) (*Trade, error) {
+	origin, ok, err := o.origin(ord, keys)
+	if !ok {
+		return nil, err
 	}
-	return t, err
+	return o.member.readOwn(ctx, keys.IDOf(o.member.ledger.verifier.Ledger(), origin))
 }
 
 // isRepeat reports whether an order's receipt was another's first.
@@ -109,44 +96,4 @@ func (o *Outbox) isRepeat(ord *order, s *slip, receipt *Receipt) (bool, error) {
 		}
 	}
 	return true, nil
-}
-
-// saltsFolder has a random salt for each reference that was forgotten, which gives an equal order under it another ID.
-// A file there lists marks of one first byte, each followed by a salt. The last counts.
-const saltsFolder = "salts"
-
-type salt [16]byte
-
-func (o *Outbox) saltsPath(mark share.Mark) string {
-	return filepath.Join(o.dir, saltsFolder, hex.EncodeToString(mark[:1]))
-}
-
-func (o *Outbox) saltOf(mark share.Mark) (s salt, _ error) {
-	data, err := os.ReadFile(o.saltsPath(mark))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return s, fmt.Errorf("reading the outbox: %w", err)
-	}
-	if i := bytes.LastIndex(data, mark[:]); i >= 0 {
-		copy(s[:], data[i+len(mark):])
-	}
-	return s, nil
-}
-
-func (o *Outbox) newSalt(mark share.Mark) error {
-	var s salt
-	rand.Read(s[:])
-	path := o.saltsPath(mark)
-	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	return appendDurably(path, append(mark[:], s[:]...))
-}
-
-func appendDurably(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close(), plain.SyncDir(filepath.Dir(path)))
 }

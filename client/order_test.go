@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -29,9 +30,10 @@ func (g *grid) startOnLongLedger(profile string) *client.Outbox {
 func (g *grid) loseSlips(profile string) {
 	slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
 	g.must(err)
-	for _, path := range append(slips, filepath.Join(profile, "outbox", "stamp.saved")) {
+	for _, path := range slips {
 		g.must(os.Remove(path))
 	}
+	g.must(os.Truncate(filepath.Join(profile, "outbox", "stamp"), 128)) // where the list of uses begins
 }
 
 func TestARestoredDiskImageDoublesNothingOnALongLedger(t *testing.T) {
@@ -271,4 +273,59 @@ func TestARemovedMemberIsNotToldToRetry(t *testing.T) {
 			t.Errorf("from a folder that seems complete: %v, the order gives %v", final, err)
 		}
 	}
+}
+
+// tidy deletes every file of an outbox but its stamp.
+func (g *grid) tidy(profile string) {
+	g.must(exec.Command("find", filepath.Join(profile, "outbox"), "-type", "f", "!", "-name", "stamp", "-delete").Run())
+}
+
+func TestAStandingOrderIsSavedEachWeekOfAnOutboxThatKeepsOnlyItsStamp(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, backup := g.install(1), ""
+	for week := uint64(1); week <= 6; week++ {
+		if r := g.order(profile, "standing order", body); r.Position != week {
+			t.Fatalf("in week %d the order gets the receipt of week %d", week, r.Position)
+		}
+		switch week {
+		case 1:
+			backup = g.backUp(profile)
+		case 4:
+			profile = backup
+			g.recoverOutbox(profile)
+		}
+		g.tidy(profile)
+	}
+}
+
+// tar reads a slip while that has its draft, and the stamp once the trade is saved.
+func TestABackupWithADraftAndALaterStampDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.leavePending(profile, false)
+	restored := g.backUp(profile)
+	first := g.order(profile, "order", body)
+	g.must(exec.Command("cp", filepath.Join(profile, "outbox", "stamp"), filepath.Join(restored, "outbox")).Run())
+	g.recoverOutbox(restored)
+	g.retryGives(restored, first)
+}
+
+func TestAFormerKeyIsNotLookedUpForEver(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		l := newLife(t, 0)
+		c := l.copies[0]
+		l.replaceOwnKeys()
+		l.submit(c, l.begin("soon"), arrives)
+		c.Member().Close()
+		soon := l.post.count(api.GatewayServiceLookupProcedure)
+		time.Sleep(8 * 24 * time.Hour)
+		l.restart(c)
+		l.submit(c, l.begin("later"), arrives)
+		if later := l.post.count(api.GatewayServiceLookupProcedure) - soon; soon != 1 || later > 0 {
+			t.Errorf("the first order takes %d look-ups, and the later %d", soon, later)
+		}
+	})
 }

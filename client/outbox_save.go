@@ -25,14 +25,15 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	if err != nil {
 		return nil, err
 	}
-	if s.Draft != nil {
-		if err := o.yieldToSuccessor(ctx, path, s, receipt); err != nil {
-			return nil, err
-		} else if receipt.verified.Commitment.Readers != s.Draft.Readers {
-			return nil, o.yieldToSaved(ctx, path, s, receipt)
-		}
+	if s.Draft != nil && receipt.verified.Commitment.Readers != s.Draft.Readers {
+		return nil, o.yieldToSaved(ctx, path, s, receipt)
 	}
 	o.advanceStamp(receipt.Position)
+	if s.Draft != nil {
+		if now, _ := o.load(path); now != nil && now.ID == s.ID { // or else its reference has been forgotten since
+			o.noteSaved(o.member.markIn(&s.Draft.Trade), s.ID, receipt.Position)
+		}
+	}
 	err = o.member.binds(ctx, receipt, from, to)
 	if err == nil {
 		err = sale.CheckBody(s.body, from.Sign, to.Sign) // 8315baf made drafts without this check
@@ -46,7 +47,7 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 			dropping, cancel = context.WithTimeout(ctx, o.dropWait)
 			defer cancel()
 		}
-		s.repeated = o.dropDraft(dropping, path, s, receipt.Position)
+		s.repeated, _ = o.dropDraft(dropping, path, s)
 	}
 	// A retry may have passed the reference to a new draft while this one was in flight. That one
 	// may bind, so the caller must not be told to make the trade again. No slip is passed on without its draft.
@@ -133,10 +134,6 @@ func (o *Outbox) receiptOfRetired(ctx context.Context, s *slip, retired error) (
 
 // dropDraft removes a saved trade's draft from its slip. While the trade was being
 // saved, its reference may have been forgotten and given to another, whose slip must stay.
-func (o *Outbox) dropDraft(ctx context.Context, path string, s *slip, position uint64) (already bool) {
-	already, err := o.replace(ctx, path, s, &slip{ID: s.ID, Trade: s.Trade})
-	if now, _ := o.load(path); err == nil && !already && now != nil && now.ID == s.ID && now.Draft == nil {
-		o.noteSaved(s.ID, position)
-	}
-	return already
+func (o *Outbox) dropDraft(ctx context.Context, path string, s *slip) (already bool, _ error) {
+	return o.replace(ctx, path, s, &slip{ID: s.ID, Trade: s.Trade})
 }

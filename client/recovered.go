@@ -50,7 +50,11 @@ func (o *Outbox) keep(ctx context.Context, t *Trade) error {
 	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return plain.Replace(path, data)
+	err := plain.Replace(path, data)
+	if err == nil && t.mark != nil && path == o.markedPath(*t.mark) {
+		o.noteSaved(t.mark, t.ID, t.Position)
+	}
+	return err
 }
 
 func (m *Member) bindsParties(ctx context.Context, t *Trade) (bool, error) {
@@ -200,7 +204,12 @@ func (o *Outbox) known() map[ID]bool {
 
 // noteForgotten must come before a trade's slip is removed or replaced.
 func (o *Outbox) noteForgotten(id ID) error {
-	return appendDurably(filepath.Join(o.dir, forgottenFile), fmt.Append(nil, "\n", id)) // the line before may be torn
+	f, err := os.OpenFile(filepath.Join(o.dir, forgottenFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprint(f, "\n", id) // the line before may be torn
+	return errors.Join(err, f.Sync(), f.Close(), plain.SyncDir(o.dir))
 }
 
 func markOf(reference string) share.Mark {

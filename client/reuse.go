@@ -1,66 +1,87 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"slices"
+	"time"
 
-	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/member"
 )
 
-// savedFile lists the ID and position of each trade whose slip has had its receipt. Deleting a slip frees its reference,
-// and leaves that line. A disk image takes both back. So the line tells a second equal order from a retry.
-const savedFile = "stamp.saved"
+// Deleting a slip frees its reference, and leaves the record of its use. A disk image takes both back. So that
+// record tells a second equal order from a retry, and its salt gives the second another ID.
 
-// noteSaved must follow the dropping of a trade's draft. It is not synced, since a line that is lost only keeps a reference taken.
-func (o *Outbox) noteSaved(id ID, position uint64) {
-	if f, err := os.OpenFile(filepath.Join(o.dir, savedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
-		fmt.Fprintf(f, "%v %d\n", id, position)
-		f.Close()
-	}
-}
+func saltAfter(id ID) [12]byte { return [12]byte(id[len(id)-12:]) }
 
-// successor returns the origin of the next trade of an order whose slip was deleted, or nil if the trade at a position had no such slip.
-func (o *Outbox) successor(keys *Keys, mark share.Mark, id ID, position uint64) (next *share.Origin, _ error) {
-	// Only up to the stamp's position does a copy that has a line have its slip too.
-	stamp, err := o.stamp()
-	if err != nil || position > stamp.Position {
-		return nil, err
+// lastUse returns the latest use of a mark that is not that of these trades, or a zero one.
+func (o *Outbox) lastUse(mark share.Mark, except ...ID) (last member.Use, _ error) {
+	uses, err := o.uses.Of(mark)
+	if err != nil {
+		return last, fmt.Errorf("reading the outbox: %w", err)
 	}
-	saved, err := os.ReadFile(filepath.Join(o.dir, savedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading the outbox: %w", err)
-	}
-	for {
-		_, rest, _ := bytes.Cut(saved, []byte(id.String()))
-		if _, err := fmt.Fscanln(bytes.NewReader(rest), &position); err != nil || position > stamp.Position {
-			return next, nil
+	for _, u := range uses {
+		if u.Position >= last.Position && !slices.ContainsFunc(except, func(id ID) bool { return saltAfter(id) == u.Salt }) {
+			last = u
 		}
-		next = &share.Origin{Mark: mark, Order: digest.Sum(digest.OutboxOrder, id[:])}
-		id = keys.IDOf(o.member.ledger.verifier.Ledger(), *next)
+	}
+	return last, nil
+}
+
+// saltOf returns that of a reference's present trade, which follows the last whose slip is gone.
+func (o *Outbox) saltOf(reference string) ([12]byte, error) {
+	var kept []ID
+	mark := markOf(reference)
+	for _, path := range []string{o.path(reference), o.markedPath(mark), o.markedPath(mark) + voidSuffix} {
+		if s, err := o.load(path); err == nil {
+			kept = append(kept, s.ID)
+		}
+	}
+	last, err := o.lastUse(mark, kept...)
+	return last.Salt, err
+}
+
+// noteSaved must follow the writing of the trade's slip. It is not synced, since a use that is lost only keeps its reference taken.
+func (o *Outbox) noteSaved(mark *share.Mark, id ID, position uint64) {
+	if mark != nil {
+		_ = o.uses.Add(member.Use{Mark: *mark, Salt: saltAfter(id), Position: position}, false)
 	}
 }
 
-// yieldToSuccessor returns errPassedOn, and gives a slip a new draft, if its own has got the receipt of a deleted slip.
-func (o *Outbox) yieldToSuccessor(ctx context.Context, path string, s *slip, receipt *Receipt) error {
-	mark := o.member.markIn(&s.Draft.Trade)
-	if mark == nil || !s.ID.Undated() || s.fresh && receipt.Position > s.stamped {
-		return nil
+// noteFreed gives a mark a random salt, since its last trade may be one that the outbox never had a receipt for.
+func (o *Outbox) noteFreed(mark share.Mark) error {
+	u, err := o.lastUse(mark)
+	if stamp, _ := member.ReadStamp(o.dir); err == nil && stamp == noStamp {
+		if stamp, err = o.stamp(); err == nil {
+			err = o.writeStamp(stamp)
+		}
 	}
-	keys := o.authorOf(s)
-	origin, err := o.successor(keys, *mark, s.ID, receipt.Position)
-	if origin == nil {
+	if err != nil {
 		return err
 	}
-	next, err := o.newSlip(keys, s.Draft.To, s.Draft.Body, *origin)
-	if err == nil {
-		_, err = o.replace(ctx, path, s, next) // not if the line is of this very slip, whose draft is then gone
+	u.Mark = mark
+	rand.Read(u.Salt[:])
+	return o.uses.Add(u, true)
+}
+
+// formerKeysSought is how long after a change of its key an outbox looks for each new order under the former ones.
+// The dealers see those look-ups, which so set the member's trades apart.
+const formerKeysSought = 7 * 24 * time.Hour
+
+// recentFormerKeys returns the member's former keys, unless the folder has known the present one for long.
+func (o *Outbox) recentFormerKeys() []*Keys {
+	m := o.member
+	if len(m.former) == 0 {
+		return nil
 	}
-	return cmp.Or(err, errPassedOn)
+	// A key's first use is listed like a reference's, with a time for its position.
+	present := m.Address().Sign
+	first, err := o.lastUse(share.Mark(present[:]))
+	if err == nil && first.Position == 0 {
+		_ = o.uses.Add(member.Use{Mark: share.Mark(present[:]), Position: uint64(time.Now().Unix())}, false) // or else the time starts later
+	} else if err == nil && time.Since(time.Unix(int64(first.Position), 0)).Abs() > formerKeysSought {
+		return nil
+	}
+	return m.former
 }

@@ -55,7 +55,6 @@ type slip struct {
 	Draft *share.Draft // nil once saved
 
 	fresh    bool   // this call made the draft; it is not written to the file
-	stamped  uint64 // the stamp's position then; likewise
 	repeated bool   // another call had the receipt first; likewise
 	body     []byte // of a trade that an earlier call drafted, once it is known; likewise
 }

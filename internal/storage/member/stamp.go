@@ -37,7 +37,7 @@ const (
 	ProbablyNew                    // it began empty, and nothing says whether there was one before it
 )
 
-// A stampRecord is a Stamp as it is stored. It is overwritten in place, which keeps the file's identity. Any bytes after it mean nothing.
+// A stampRecord is a Stamp as it is stored. It is overwritten in place, which keeps the file's identity. See UseLog for the rest of the file.
 type stampRecord struct {
 	State       OutboxState
 	Key         sign.PublicKey
@@ -100,12 +100,11 @@ func ReadStamp(dir string) (Stamp, error) {
 		r.State = Restored
 	}
 	if _, err := os.Stat(positionPath(dir, r.Position)); err != nil && r.Position > 0 {
-		// A snapshot of hard links shares the stamp, which so moves on without its slips.
-		listed := slices.Max(append(listedPositions(dir), 0))
-		if listed > 0 && listed < r.Position {
-			r.State = Restored
+		// A snapshot of hard links shares the stamp, which so moves on without its slips. If no position is listed, the folder was only tidied.
+		listed := listedPositions(dir)
+		if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
+			r.State, r.Position = Restored, latest
 		}
-		r.Position = min(r.Position, listed)
 	}
 	return Stamp{r.State, r.Key, r.Position}, nil
 }
@@ -144,13 +143,9 @@ func positionPath(dir string, position uint64) string {
 	return filepath.Join(dir, fmt.Sprint(stampFile, "-", position))
 }
 
-// movePosition renames the file of one position for another. Position 0 has none.
+// movePosition renames the file of one position for another.
 func movePosition(dir string, from, to uint64) error {
-	old := positionPath(dir, from)
-	if to == 0 {
-		return os.RemoveAll(old)
-	}
-	err := os.Rename(old, positionPath(dir, to))
+	err := os.Rename(positionPath(dir, from), positionPath(dir, to))
 	if errors.Is(err, fs.ErrNotExist) {
 		for _, stale := range listedPositions(dir) {
 			_ = os.Remove(positionPath(dir, stale)) // another writer may have renamed it
