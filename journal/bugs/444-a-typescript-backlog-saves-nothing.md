@@ -10,6 +10,8 @@
 
 **Fix.** 32 calls of each kind run, and the rest wait unsigned. A free place goes to the oldest call that has time to finish, or else to the newest: in a backlog that lasts, the oldest is always about to time out.
 
-**Cost.** On a ledger that takes 4 s, one member saves at most 8 trades a second.
+A second tester broke the first form: 32 reads that waited for an archive held up every other read. So while the thread is idle, a call that is overdue gives its place to the newest, ten times a second.
+
+**Cost.** In an outage ten more calls begin each second, and those then go on together.
 
 **Tests.** `turns.test.ts`, and "a backlog of trades waits unsigned" in `deadline.test.ts`.

@@ -55,3 +55,14 @@ test("a call that is aborted while it waits does nothing, and keeps no place", a
   await Promise.all([...first, ...aborted.map((call) => assert.rejects(call, { code: "unavailable" }))]);
   await Promise.all(range(PLACES).map(() => turns.run({ timeoutMs: 0 }, settle)));
 });
+
+test("calls that only wait hold up no other", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const turns = new Turns();
+  for (const _ of range(10 * PLACES)) turns.run({}, () => new Promise(() => {})).catch(() => {});
+  let done = false;
+  void turns.run({}, async () => (done = true));
+  for (; Date.now() < 1500; await settle()) t.mock.timers.tick(TICK_MS);
+  assert.ok(done, "the new call still waits");
+});
