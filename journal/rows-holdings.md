@@ -18,7 +18,8 @@ Each row was listed at e4252846 or by a tester, all models, and was judged on th
 | A standby's reply is not made by its key | Fixed as [530](bugs/530-a-standby-only-stated-its-id.md) | |
 | `replace-node` admits an operator twice | Fixed as [537](bugs/537-an-heir-under-a-second-name.md) | |
 | Broken replies condemn good copies | No loss | The tester's case counted no false copy, and left every file intact. The node still put 6 needless copies. |
-| A founder that starts late replays | No loss | In the tester's case it became ready. |
+| A founder that starts late replays | True, and no loss | It becomes ready. If it hears nobody at its first start it takes that for the founding, at which nobody serves either. Its log now says so. |
+| A dealer that returns with only its `key` has `/readyz` 200, and no share | True by a tester's run, and left | The runbook forbids that move, and says to wait for `dealer, ready`, which it is not. `SealedDealerUnfit` covers it. |
 | A refill or a bad sibling leaves out a batch whose first entry counts nothing, or is alone written off | Fixed as 385 | The tester's case was run again. By reading, `checkOmission` judges every copy by all of a batch's positions. |
 | A refill never asks retired nodes | Fixed as 394 | The tester's case was run again. |
 | Shredding retired dealers on `/readyz` and `stocked` loses trades | Not reproduced | `retire-node` was refused until the heirs were ready. All 35 trades were then read without the old nodes. |

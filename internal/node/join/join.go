@@ -82,7 +82,7 @@ func (c *Config) find(ctx context.Context, verifier *ledger.Verifier) (*remote.O
 		switch {
 		// At the founding no node serves before this step is over.
 		case c.Founding && (err != nil || verifier.Latest().Epoch < 2):
-			c.Log.Info("the founders show no old history, so this node begins at genesis")
+			c.Log.Info("no founder answers with old history, so this node takes the ledger for new, and begins at genesis")
 			return nil, nil
 		case err != nil:
 		// After a blackout the wiped dealers may be too many for a quorum to attest the tip. It must then be no older than this node's own.
