@@ -20,8 +20,8 @@ Only the last was built. The proof of committee e + 1 holds a certificate of com
 shares. Their public halves must interpolate to the node's own. Whoever can make that holds this epoch's polynomial, so an old theft
 is not enough. The first block of e + 1 then shows that a quorum has the closing block on its disks.
 
-A winner that never computed its share has nothing to check against. It walks by seals, as a client does, and only
-until it has caught up once.
+A winner that never computed its share has nothing to check against. It walks by seals, as a client does, until it
+has caught up once, and later once it has lagged for 15 s or a write hangs.
 
 A tester showed that both requests need an archive once the epoch is long over. So a node that has not caught up since its
 start also erases when 22 nodes each prove a committee of e + 2 or later. That rests on the chain key. Its thief has the vault key

@@ -55,5 +55,5 @@ func (fo *follower) heedSentry() {
 		}
 		return fo.sources.latestDealers(v)
 	}
-	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, Succeeded: fo.rotation.succeed})
+	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, Hung: fo.writes.hung, Succeeded: fo.rotation.succeed})
 }

@@ -10,8 +10,10 @@
 
 **Fix.** Memory has locks of its own, which are never held across a call to a disk. Another goroutine erases the keeper's copies, and the buffer of a write that hangs is zeroed under it. So are a term's keys, once its grace is over and a write has hung for 10 s. Each volume is read and blanked apart from the other. The sentry starts first, and also watches for a node whose writes hang.
 
+A tester then hung a volume between an offer and its closing. Those keys stayed, since a node with no share was left to see the closing for itself. The sentry now walks by seals for it.
+
 The volume that hangs keeps its copy until it takes writes again. No program can change that.
 
 **Cost.** A call that outlasts a hung disk may end with a signature or an answer that does not verify.
 
-**Tests.** `TestAVolumeThatHangsKeepsNoSecretInMemoryOrOnTheOther` and `TestAWriteThatHangsKeepsNoRetiredSecret`. The term's copy was checked only on real processes, beside a frozen file system.
+**Tests.** `TestAVolumeThatHangsKeepsNoSecretInMemoryOrOnTheOther`, `TestANodeThatHangsAfterItsOfferLosesThoseKeysWithTheirEpoch` and `TestAWriteThatHangsKeepsNoRetiredSecret`. The term's copy was checked only on real processes, beside a frozen file system.

@@ -10,6 +10,6 @@
 
 **Fix.** The sentry asks. It erases the keys once f + 1 sitting dealers say that the attempt is over, under their voting keys, or once that epoch's committee is sealed with another key in the seat. It learns either committee by seals alone.
 
-**Cost.** A walk by seals, and a question to each dealer at most every 3 s, from a winner that has not caught up since its start or has lagged for 45 s. Neither happens until some node claims a lapse or a closing.
+**Cost.** A walk by seals, and a question to each dealer at most every 3 s, from a winner that has not caught up since its start or has lagged for 15 s. Neither happens until some node claims a lapse or a closing.
 
 **Tests.** `TestALaggingWinnerErasesItsKeysOnlyIfTheAttemptLapses`.

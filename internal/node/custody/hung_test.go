@@ -10,8 +10,13 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/net/remote/remotetest"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
@@ -95,6 +100,58 @@ func TestAVolumeThatHangsKeepsNoSecretInMemoryOrOnTheOther(t *testing.T) {
 		})
 		if !errors.Is(disk.Verify(mem, "/data/secrets-1"), disk.ErrBlank) || disk.Verify(mem, "/data/secrets-2") != nil {
 			t.Error("the sound volume has the closed epoch, or lacks the sitting one")
+		}
+	})
+}
+
+// In an honestNetwork every node has a whole ledger.
+type honestNetwork struct {
+	peer.Network
+	*ledgertest.Ledger
+}
+
+func (n honestNetwork) Call(_ context.Context, _ peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	var number remote.Epoch
+	_ = wire.Unmarshal(request, &number) // a height is coded alike
+	switch m {
+	case remote.Status:
+		return wire.Marshal(&remote.StatusReply{Epoch: n.State.Committee.Epoch, TipEpoch: n.State.Tip.Epoch}), nil
+	case remote.Committee:
+		return n.Proven(uint64(number)).Encode(), nil
+	case remote.Block:
+		return wire.Marshal(n.Block(uint64(number))), nil
+	}
+	return remotetest.Handovers(n.Ledger, m, request)
+}
+
+func TestANodeThatHangsAfterItsOfferLosesThoseKeysWithTheirEpoch(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Handover()
+	offered := &handover.Secrets{Epoch: 2, Attempt: 2, Signing: l.Keys(0).Signing.Seed()}
+	saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: l.State.Committee.Seats[0].Key, Secrets: []*handover.Secrets{offered}}
+	l.Handover()
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+	bubble.Test(t, func(t *testing.T) {
+		mem := disktest.NewMem()
+		if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), ringOn(mem).Save(saved.Marshal())); err != nil {
+			t.Fatal(err)
+		}
+		s := NewSentry(Config{
+			Genesis: l.Genesis, ID: saved.Identity, Network: honestNetwork{Ledger: l}, Log: slog.New(slog.DiscardHandler),
+			Files: Files{FS: mem, Dir: "/data", KeyFS: mem, Key: "/keys/key"},
+		}, nil)
+		hangs := time.Now().Add(5 * time.Second)
+		hung := func() bool { return time.Now().After(hangs) }
+		s.ward.Store(&Ward{Hung: hung, Succeeded: func(uint64) {}, Lagging: func() []committee.Node {
+			if hung() {
+				return l.State.Committee.Nodes()
+			}
+			return nil
+		}})
+		ctx, cancel := context.WithDeadline(t.Context(), hangs.Add(5*time.Second))
+		defer cancel()
+		if s.Run(ctx); disk.Verify(mem, "/data/secrets-2") == nil {
+			t.Error("it keeps the keys of an epoch that is over")
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (q *inquiry) ask(from remote.Node) error {
 	g, next := q.sentry.c.Genesis, q.next.Load()
 	offered := q.offer != bid{}
 	status, err := from.Status(ctx, remote.StatusRequest{Brief: true, Progress: offered})
-	if err == nil && offered && (status.TipEpoch <= q.epoch || !q.returning && !q.hasShare()) && q.voids(ctx, from, status) {
+	if err == nil && offered && status.TipEpoch <= q.epoch && q.voids(ctx, from, status) {
 		q.sentry.void(q.offer)
 	}
 	switch {
@@ -136,9 +136,6 @@ func (q *inquiry) ask(from remote.Node) error {
 		return err
 	case status.TipEpoch <= q.epoch:
 		return code.Unavailable.Errorf("%s has no block of a later epoch", from.Name)
-	case !q.returning && !q.hasShare():
-		// Without a share to check the proof against, a liar's claim to be ahead must not put a winner's keys at stake.
-		return code.Unavailable.Errorf("this node will see for itself")
 	case q.returning && status.Epoch > q.epoch+1 && q.longOver(ctx, from):
 		return nil
 	}

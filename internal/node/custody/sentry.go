@@ -19,6 +19,8 @@ import (
 const (
 	// firstLook lets an ordinary start catch up before the Sentry asks anybody.
 	firstLook = time.Second
+	// longLag is more than a busy moment makes a node lag.
+	longLag = 15 * time.Second
 	// lastLook is how long a node that cannot start stays up for its Sentry.
 	lastLook = 3 * time.Second
 )
@@ -39,10 +41,12 @@ type Sentry struct {
 	runs   bool          // it has been started, and so erases from memory by itself
 }
 
-// A Ward is a running node, as its Sentry sees it. Neither function may wait.
+// A Ward is a running node, as its Sentry sees it. No function may wait.
 type Ward struct {
 	// Lagging returns the latest dealers that the node knows of, or nil if it is near the ledger's tip.
 	Lagging func() []committee.Node
+	// Hung reports whether a write has long been under way.
+	Hung func() bool
 	// Succeeded is told that the committee of an epoch has sealed a block.
 	Succeeded func(epoch uint64)
 }
@@ -73,20 +77,22 @@ func (s *Sentry) Run(ctx context.Context) {
 	var level time.Time // when the node was last near the tip
 	for pause := firstLook; follow.Sleep(ctx, pause); {
 		var dealers []committee.Node
+		far := time.Since(level) >= longLag
 		if w := s.ward.Load(); w != nil {
 			if dealers = w.Lagging(); dealers == nil {
 				asking.end()
 				asking, caughtUp, level, pause = nil, true, time.Now(), firstLook
 				continue
 			}
+			far = far || w.Hung()
 		}
 		pause = askEvery
 		held, ok := s.oldest()
-		// A moment's lag in a handover is not worth a walk by seals, since no attempt lapses so soon.
-		if caughtUp && time.Since(level) < handover.LapseMs*time.Millisecond {
+		// A moment's lag in a handover is not worth a walk by seals.
+		if !far {
 			held.offer = bid{}
 		}
-		if !ok || caughtUp && !held.hasShare() && held.offer == (bid{}) {
+		if !ok || !far && !held.hasShare() {
 			continue
 		}
 		if asking == nil || asking.holding != held {
