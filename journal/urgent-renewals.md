@@ -34,4 +34,6 @@ Whether an urge is valid follows from what e4252846's snapshots hold already. Th
 Dealers vote for an urge once version 3 is allowed: by decree, or by the founders' offers. So the upgrade of an old ledger can be undone until its authority says otherwise, and a new one needs no decree.
 Unlike later versions it does not wait for all 64 offers, since e4252846 would answer such offers with a committee of version 3. `propose` refuses instead, while any node says that it is too old.
 
+The price of sparing the members is that an earlier node or auditor says `a note of kind 10`, and not `too_old`. The auditor even calls the block bad. [Bug 507](bugs/507-an-urge-that-cannot-be-sealed.md) is another.
+
 Two cases still wait, for at most 15 minutes: a seat's second reset in a round, and a reset whose node has not asked before a draw opens and lapses.

@@ -22,8 +22,8 @@ type rest struct {
 // It first lets f+1 blocks go by, since liars can date theirs back.
 func (a *Agenda) NoteDeadline(s *ledger.State, now time.Time) time.Duration {
 	r := &a.rest
-	_, due := s.Due(a.date(s, now))
-	if !due || s.Handover.Status().Phase != handover.Idle {
+	note, due := s.Due(a.date(s, now))
+	if !due || handover.IsUrge(note.Handover) || s.Handover.Status().Phase != handover.Idle {
 		*r = rest{}
 		return 0
 	}
@@ -45,6 +45,6 @@ func (a *Agenda) callsForDeadline(s *ledger.State, now time.Time) bool {
 	if now.Before(a.rest.until) {
 		at = s.Tip.TimeMs
 	}
-	_, due := s.Due(at)
+	_, due := a.due(s, at, now)
 	return due
 }

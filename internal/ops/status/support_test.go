@@ -25,8 +25,12 @@ func TestUrgentRenewalsAreNotAllowedBesideAnEarlierNode(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	for _, c := range []struct{ supported, allowed uint32 }{{2, 2}, {2, 3}, {3, 3}} {
 		o := &Observer{Genesis: l.Genesis, links: uniformNetwork{status: remote.StatusReply{Ledger: l.Genesis.ID(), Supports: c.supported}}, verifier: ledger.NewVerifier(l.Genesis)}
-		if err := o.CheckAllowing(t.Context(), c.allowed, l.Genesis.Pools[0]); (err == nil) != (c.supported >= c.allowed) {
+		if err := o.CheckAllowing(t.Context(), c.allowed, l.Genesis.Pools[0], l.State.Committee); (err == nil) != (c.supported >= c.allowed) {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+	unheard := &Observer{Genesis: l.Genesis, links: uniformNetwork{}, verifier: ledger.NewVerifier(l.Genesis)}
+	if unheard.CheckAllowing(t.Context(), 3, l.State.Committee.Nodes(), l.State.Committee) == nil {
+		t.Error("it is allowed though no dealer answers for this ledger")
 	}
 }

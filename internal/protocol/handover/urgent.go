@@ -20,6 +20,12 @@ type Urge struct{}
 func (*Urge) kind() uint8      { return kindUrge }
 func (*Urge) Code(*wire.Codec) {}
 
+// IsUrge reports whether an encoded note is one.
+func IsUrge(note []byte) bool {
+	var n Note
+	return wire.Unmarshal(note, &n) == nil && n.Body.kind() == kindUrge
+}
+
 // reasons are the grounds for an urgent renewal. Each serves once in a round, so lying operators add at most f epochs to it.
 type reasons struct {
 	reset quorum.Seats // have been reset, so that a thief may have their keys, and show by asking that they can offer new ones
