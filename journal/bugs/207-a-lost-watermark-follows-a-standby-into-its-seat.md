@@ -43,7 +43,9 @@ The whole-node tests gave the same results at 8315baf, so neither escrow nor IBF
 
 **The same halt after a wipe.** An independent tester, a model, showed it on real processes of e4252846 for a dealer that loses only its data folder while f others are down. Its watermark has a copy of the signing record, but with the folder's copy gone it abstains for two blocks, which need its vote. `TestSavingResumesBesideADeadDealerAndAWipedOne` is expected to fail.
 
-[A patch](../prototypes/trust-the-watermarks-record.patch) resumes from the watermark when the folder has no record at all. That test then passes, and so does the one against the fork. It is not on main, because it too trades a halt for a possible fork: a dealer whose key folder is restored from a backup, beside a new and empty disk, starts from the same bytes. Today that dealer abstains, and is safe. With the patch it could sign twice. The threat model counts it as faulty, and the runbook forbids the backup, but it is the likeliest way to rebuild a lost machine. The patch has not been attacked, and it fails `TestALostCopyMeansAbstainingUntilTheOperatorConsents` and `TestALossIsRememberedThoughOnlyTheMirrorWasWrittenAgain`, which pin the present rule.
+[A patch](../prototypes/trust-the-watermarks-record.patch) resumes from the watermark when the folder has no record at all. That test then passes, and so does the one against the fork. It is not on main, because it too trades a halt for a possible fork: a dealer whose key folder is restored from a backup, beside a new and empty disk, starts from the same bytes. Today that dealer abstains. With the patch it could sign twice. The threat model counts it as faulty, and the runbook forbids the backup, but it is the likeliest way to rebuild a lost machine. The patch has not been attacked, and it fails `TestALostCopyMeansAbstainingUntilTheOperatorConsents` and `TestALossIsRememberedThoughOnlyTheMirrorWasWrittenAgain`, which pin the present rule.
+
+A third cure trusted only the original file, and was forked before it landed. [The halt is the choice](../a-dealer-that-returns.md) after either loss.
 
 **Attempts to break it.** An independent tester attacked the cure, as it stood at 8f563d99.
 
