@@ -35,4 +35,22 @@ Four times the excess is taken off each trade's age, and added to the wait in th
 
 **Cost.** If the disks are truly overloaded at a low rate, trades wait up to 20 s longer before any is refused, and some attempts outlast the SDK's 15 s and are sent again.
 
-**What is left.** A block still takes three syncs in a row, so on the real disk there are spells of 10 to 15 s with no receipt.
+An independent tester, a model, delayed every sync of four real dealers, under the bound of 8 s. Of 16,000 trades, 13,347 were saved with syncs of 1.5 s, where e4252846 saved 622. With 2 s it was 8,998, with 2.5 s 947, and with 3.5 s 28.
+Members that give up after 10 s saved no trade of 60 KB on either build, and now had four times the bytes moved.
+
+**`siege` itself is not cured.** These are all its runs with the fix, as `make test-stalling-disk` plays it, on four cores. Before the fix it saved 18,853.
+
+| Bound | Saved of 23,105 | The handover |
+|---|---|---|
+| 8 s | All | 79 s |
+| 8 s | 20,015 | Not within 100 s |
+| 20 s | 20,389, some 5 s before the end | Not within 80 s |
+| 20 s | 18,236, likewise | Not within 79 s |
+
+The machine's load was about 160 in the last runs, and the loop devices work on its other cores. So the rows do not compare the bounds.
+
+**What is left.**
+
+- A block takes three syncs in a row, and a handover a dozen blocks. There were up to 20 s between two.
+- Trades then outlast the SDK's 15 s. One run had 30,290 such setbacks, and the two last left 1.3 GB on the disk where an open window that saved all left 0.9. We suppose that repeats at the other gateway make the difference. Longer attempts are the next thing to try.
+- Strangers get `unconfirmed`, where the lab's P8 wants `not_authorized`. By reading, a dealer that has locked refuses nobody until it has that block, and waits only a moment for it. Nothing is disclosed.

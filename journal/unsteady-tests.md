@@ -42,6 +42,8 @@ These are one run each. Neither lost a trade. The first also broke the lab's P8,
 The second row was meant as a bound on what any better window could gain, and **it gains nothing.** So we dropped two designs unbuilt: taking the delay that is met at the least window for a fixed cost, and having dealers report their syncs.
 A block took a second, and the growth of `unavailable` suggests that calls then outlast the SDK's 15 s. A cure must shorten a trade's chain of syncs, or let a call that is in a batch wait longer.
 
+That conclusion was wrong, and [the second design was built later](slow-disks.md). It helps, and does not cure `siege`.
+
 In CI, `siege` now has the disk and the cores to itself, in a stage of its own. Its limits, rate and seed are unchanged, and its files are on the disk. That costs about three minutes.
 
 ## A second opinion

@@ -45,7 +45,8 @@ func (e *epoch) askAboutDisks() {
 	}
 }
 
-// diskDelay returns how long a write takes at the slowest dealer of the quickest quorum within reach. Liars cannot raise it.
+// diskDelay returns how long a write takes at the slowest dealer of the quickest quorum within reach. Liars cannot raise it
+// while they and the dealers out of reach are at most f.
 func (e *epoch) diskDelay() time.Duration {
 	var delays []time.Duration
 	for _, d := range e.dealers {

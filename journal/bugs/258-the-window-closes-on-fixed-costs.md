@@ -34,7 +34,7 @@ The last row is the best here, but such a floor [made narrow links collapse](../
 
 CPU bound those runs, and larger batches were slower. The patch was not tried on a slow disk, where it should gain most, nor in the scenes of `make test-collapse`. A cure probably needs dealers to say how much of an ack's time went to syncs.
 
-**Fix, for disks.** [Dealers now say how long their writes take](../slow-disks.md), and the gateway does not count that as a queue. Delays of links or CPU still close the window.
+**Fix, for disks.** [Dealers now say how long their writes take](../slow-disks.md), and the gateway does not count that as a queue. Delays of links or CPU still close the window, and `make test-stalling-disk` still fails.
 
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 

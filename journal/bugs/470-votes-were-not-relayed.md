@@ -1,6 +1,6 @@
 # 470. Beside f faulty dealers, a few missing links stopped ordering
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent reviewer, a model, who compared the tests of 8315baf with those of the new engine. The threat model had the halt as a limit, and three scenarios of `TestMisleadingLinksStallNothing` had no heir.
 
@@ -12,6 +12,10 @@
 
 **Cost.** While any seat is out of reach and blocks are wanted, each dealer signs and sends four more small messages a second. A relay that cannot reach that seat either drops them unchecked.
 Older builds drop relayed messages, so they neither gain nor help. Two dealers with no honest neighbour in common still cannot talk.
+
+**What is open.** An independent tester, a model, restarted one of those five dealers, and saving stopped until the cut healed, in 3 runs of 3 on real processes. A start needs a quorum's heights over direct links.
+To relay those, each would have to be signed with the asker's challenge, since a stale height lets a dealer that has lost its record sign twice. That was not built. `TestADealerRestartsBesideAMissingLink` is expected to fail.
+While saving goes on by relay, `sealed status` also says that it is in doubt, since it counts direct links.
 
 **Tests.** `TestOrderingGoesOnThoughEveryHonestDealerLacksALink` and, on whole nodes, `TestSavingGoesOnThoughEveryHonestDealerLacksALink` halt without the fix.
 `TestMisleadingLinksStallNothing` has its four scenarios again. `TestARelayCanNeitherForgeNorRepeatNorRedirect` and `TestOneAuthorSpendsOnlyItsOwnBudgetAtARelay` try the guards.

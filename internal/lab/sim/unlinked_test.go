@@ -8,11 +8,12 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
-// Two of seven dealers are dead, and each of the others lacks a link to one or two of the rest.
-func TestSavingGoesOnThoughEveryHonestDealerLacksALink(t *testing.T) {
-	t.Parallel()
+// withoutLinks kills two of seven dealers, and cuts each of the others off from one or two of the rest.
+func withoutLinks(t *testing.T, rest func(*testing.T, *handoverRig)) {
 	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
 		r, nodes := newHandoverRig(t, c), c.Nodes()
 		nodes[5].Crash()
@@ -23,10 +24,27 @@ func TestSavingGoesOnThoughEveryHonestDealerLacksALink(t *testing.T) {
 				return from == a && to == b || from == b && to == a
 			})
 		})
-		began := time.Now()
 		must(t, r.save(30*time.Second))
-		t.Log("saving resumed after", time.Since(began))
+		rest(t, r)
+	})
+}
 
+func TestADealerRestartsBesideAMissingLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 470, `nothing is saved after the restart`, func(t *testing.T) {
+		withoutLinks(t, func(t *testing.T, r *handoverRig) {
+			r.Nodes()[0].Crash()
+			r.Nodes()[0].Start()
+			if err := r.save(30 * time.Second); err != nil {
+				t.Errorf("nothing is saved after the restart: %v", err)
+			}
+		})
+	})
+}
+
+func TestSavingGoesOnThoughEveryHonestDealerLacksALink(t *testing.T) {
+	t.Parallel()
+	withoutLinks(t, func(t *testing.T, r *handoverRig) {
 		var batch sync.WaitGroup // so large that dealers fetch spares from each other
 		for range 40 {
 			batch.Go(func() {
