@@ -79,3 +79,41 @@ func TestASpareIsServedAfterItsManifestWasDropped(t *testing.T) {
 		})
 	})
 }
+
+// A dealer's archive fails, more trades grow old, and the dealer is wiped. Its columns of those are then nowhere.
+func wipeInAnOutage(t *testing.T, test func(r *handoverRig, wiped *Process)) {
+	Run(t, Options{Seats: 4, Archives: true}, func(t *testing.T, c *Cluster) {
+		r, p := newHandoverRig(t, c), c.Nodes()[3]
+		r.dropHistory()
+		p.Crash()
+		must(t, c.shelf.RemoveAll(p.Archives[0]))
+		must(t, disk.WriteAnew(c.shelf, p.Archives[0], nil)) // a file in place of the folder fails every call
+		p.Start()
+		r.dropHistory()
+		p.Wipe()
+		p.Start()
+		time.Sleep(time.Minute)
+		test(r, p)
+	})
+}
+
+func TestAWipedDealerDoesNotVoteWithoutColumnsThatItNeverArchived(t *testing.T) {
+	t.Parallel()
+	wipeInAnOutage(t, func(r *handoverRig, wiped *Process) {
+		_, err := wiped.Disk().Stat(wiped.Disk().PathJoin(r.DataDir(wiped.Process), node.HistoryDir, "owing"))
+		if wiped.Status().Voting && err == nil {
+			r.t.Errorf("it votes while it owes those volumes\n%s", r.describe())
+		}
+	})
+}
+
+func TestAWipedDealerReplaysWhatItsFailingArchiveMayLack(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 542, `it waits for its archive`, func(t *testing.T) {
+		wipeInAnOutage(t, func(r *handoverRig, wiped *Process) {
+			if !wiped.Status().Voting {
+				r.t.Error("it waits for its archive")
+			}
+		})
+	})
+}

@@ -123,8 +123,8 @@ func (s *stock) lostColumns() int {
 	return len(gone)
 }
 
-// OutOfReach reports whether a node that owes its volumes cannot ask the archive from which it has read back all but those that
-// were on its disk. The loss of that disk took nothing from there, so it votes and offers keys, as after any start beside an archive that is down.
+// OutOfReach reports whether a node that owes its volumes cannot ask an archive from which it has read back every one. The loss
+// of its disk took nothing from there, so it votes and offers keys, as after any start beside an archive that is down.
 func (a *Archiver) OutOfReach() bool {
 	if a == nil {
 		return false
@@ -132,7 +132,7 @@ func (a *Archiver) OutOfReach() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.ContainsFunc(a.stocks, func(s *stock) bool {
-		return s.away != nil && s.marked > 0 && s.marked+uint64(a.HotVolumes)+volumesPerDrop >= a.droppedBefore
+		return s.away != nil && s.vouched
 	})
 }
 
