@@ -8,10 +8,10 @@
 
 **Cause.** A process compared a committee only with what it had itself read or written.
 
-**Fix.** A writer reads the file again under a lock, and keeps it if it proves a later committee. The lock is a folder, so that Go and Node can share it. A writer that has waited 5 s takes the holder to have been killed, so one that is paused for longer between its check and its rename can still cross another.
+**Fix.** A writer reads the file again under a lock, and keeps it if it proves a later committee. The lock is a folder, so that Go and Node can share it. A writer that has waited 5 s takes the holder to have been killed. One that was paused for longer between its check and its rename could still cross another. So each writer now makes its temporary file first, removes any other's, and only then checks (`TestAWriterThatIsPausedAfterItsCheckUndoesNoLaterWrite`).
 
 **Tests.** Without the fix, `TestACheckpointNeverMovesBack` and `TestTypeScriptCheckpointNeverMovesBack` printed that the checkpoint went from epoch 5 to epoch 2. `TestACheckpointWaitsForAnotherWriterButNotForEver` covers the lock in Go.
 
 **Cost.** The Go SDK checks one more proof at each handover, in the background. A process that is killed while it writes delays the next write, and so that Ledger's `Close`, by 5 s.
 
-**Attempts to break it.** An independent review read both writers for a lock that is left behind and for writes that cross, and found only the limit that is named above. It reran the tests, `TestACheckpointNeverMovesBack` also under the race detector, and mounted no new attack.
+**Attempts to break it.** An independent review read both writers for a lock that is left behind and for writes that cross, and found only the paused writer. It reran the tests, `TestACheckpointNeverMovesBack` also under the race detector, and mounted no new attack.

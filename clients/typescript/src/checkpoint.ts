@@ -3,7 +3,7 @@
 import { mkdirSync, readFileSync, rmSync, statSync, unlinkSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { claimedEpoch, Committees } from "./committees.js";
-import { replaceFile, target } from "./files.js";
+import { replaceUnless, target } from "./files.js";
 import { parseGenesis } from "./genesis.js";
 import { type Bytes, SealedError } from "./wire.js";
 
@@ -25,11 +25,12 @@ export async function writeCheckpoint(path: string, data: Bytes, genesis: string
     const [lock, began] = [`${target(path)}.lock`, performance.now()];
     while (!take(lock) && performance.now() - began < LOCK_PATIENCE_MS) await sleep(10);
     try {
-      const kept = readCheckpoint(path);
-      if (kept && provesLater(kept, claimedEpoch(data), genesis)) return;
       // No file can be written through a link to a folder. A real folder is left alone, since unlink refuses it.
       if (statSync(path, { throwIfNoEntry: false })?.isDirectory()) unlinkSync(path);
-      replaceFile(path, data);
+      replaceUnless(path, data, () => {
+        const kept = readCheckpoint(path);
+        return kept !== undefined && provesLater(kept, claimedEpoch(data), genesis);
+      });
     } finally {
       rmSync(lock, { recursive: true, force: true });
     }

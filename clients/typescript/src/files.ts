@@ -1,8 +1,8 @@
 // Reading and replacing a profile's files, as the Go client does.
 
 import { randomUUID } from "node:crypto";
-import { lstatSync, readFileSync, readlinkSync, realpathSync, renameSync, statSync, writeFileSync } from "node:fs";
-import { dirname, resolve } from "node:path";
+import { lstatSync, readdirSync, readFileSync, readlinkSync, realpathSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { basename, dirname, resolve } from "node:path";
 import { getBOMEncoding } from "@exodus/bytes/encoding-lite.js";
 import { type Bytes, SealedError } from "./wire.js";
 
@@ -30,4 +30,23 @@ export function replaceFile(path: string, data: Bytes): void {
   const temporary = `${file}.${randomUUID()}`;
   writeFileSync(temporary, data, { mode: 0o600 });
   renameSync(temporary, file);
+}
+
+/**
+ * Like replaceFile, unless keep says that the present content is to stay. Each caller, in Go too, voids the
+ * versions of those that may have asked already, so one that is paused after asking cannot undo a later write.
+ */
+export function replaceUnless(path: string, data: Bytes, keep: () => boolean): void {
+  const file = target(path);
+  const ours = `${file}.${randomUUID()}.next`;
+  try {
+    writeFileSync(ours, data, { mode: 0o600 });
+    for (const name of readdirSync(dirname(file))) {
+      const rival = name !== basename(ours) && name.startsWith(`${basename(file)}.`) && name.endsWith(".next");
+      if (rival) rmSync(`${dirname(file)}/${name}`, { force: true });
+    }
+    if (!keep()) renameSync(ours, file);
+  } finally {
+    rmSync(ours, { force: true });
+  }
 }

@@ -5,7 +5,7 @@ import { lstatSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSyn
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { replaceFile } from "../src/files.js";
+import { replaceFile, replaceUnless } from "../src/files.js";
 import { openProfile } from "../src/node.js";
 import { Keys } from "../src/share.js";
 import { H, hex, utf8 } from "../src/wire.js";
@@ -49,4 +49,16 @@ test("a file is replaced through a symbolic link", (t) => {
     assert.ok(lstatSync(link).isSymbolicLink());
     assert.equal(readFileSync(join(dir, name), "utf8"), "new");
   }
+});
+
+test("a writer that is paused after its check undoes no later write", (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "sealed-"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  const path = join(dir, "checkpoint");
+  const overtaken = () => {
+    replaceUnless(path, utf8("later"), () => false);
+    return false;
+  };
+  assert.throws(() => replaceUnless(path, utf8("earlier"), overtaken), { code: "ENOENT" });
+  assert.equal(readFileSync(path, "utf8"), "later");
 });
