@@ -3,8 +3,10 @@ package client_test
 import (
 	"testing"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/office"
 )
 
 // findsBesideACopy has the reader of ann's first trade save one of its own with her tag. She then makes another.
@@ -38,4 +40,19 @@ func TestFindListsNoCopyOfATag(t *testing.T) {
 func TestFindListsNoCopyOfATagFromBeforeItsStart(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 423, `a stranger's trade is listed`, func(t *testing.T) { findsBesideACopy(t, 2) })
+}
+
+func TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	id := g.saveWithSpoiledTag().ID()
+	contact, _ := g.runOffice()
+	for seed, want := range map[byte]client.Code{1: "", 2: client.ErrNotAuthorized} {
+		o := office.New(g.member(seed), contact)
+		o.Wait = ample
+		_, disclosure, err := o.Authored(within(t, ample), id)
+		if _, _, unproven := client.VerifyDisclosure(g.Genesis, disclosure); client.CodeOf(err) != want || (unproven == nil) != (want == "") {
+			t.Errorf("member %d gets %v, and its disclosure %v", seed, err, unproven)
+		}
+	}
 }

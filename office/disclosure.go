@@ -14,18 +14,9 @@ import (
 // one, by spoiling the author's tag. The office can open it, and its disclosure proves who signed. Without
 // that proof the error is client.ErrNotAuthorized.
 func (c *Client) readDisclosed(ctx context.Context, e Entry) (*client.Trade, deal.Verdict, error) {
-	saved, err := c.disclosed(ctx, e)
+	saved, _, err := c.Authored(ctx, e.ID)
 	if err != nil {
 		return nil, deal.Verdict{}, err
-	}
-	// Stolen old keys can forge a disclosure's receipt, but not what the ledger says today.
-	placed, err := c.place(ctx, e.ID)
-	if err != nil {
-		return nil, deal.Verdict{}, err
-	}
-	own := slices.ContainsFunc(c.addresses(), func(a client.Address) bool { return a.Sign == saved.Author })
-	if !own || saved.Entry != placed.Entry {
-		return nil, deal.Verdict{}, client.ErrNotAuthorized
 	}
 	roster, err := c.member.RosterFor(ctx, saved)
 	if err != nil {
@@ -35,7 +26,17 @@ func (c *Client) readDisclosed(ctx context.Context, e Entry) (*client.Trade, dea
 	return saved, verdict, err
 }
 
-func (c *Client) disclosed(ctx context.Context, e Entry) (*client.Trade, error) {
+// Authored returns a trade that one of the member's keys has signed, and its disclosure, though a thief of that key
+// has made it so that the member cannot open it. For any other trade the error is client.ErrNotAuthorized.
+func (c *Client) Authored(ctx context.Context, id client.ID) (_ *client.Trade, disclosure []byte, _ error) {
+	placed, err := c.place(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.authored(ctx, placed.Entry)
+}
+
+func (c *Client) authored(ctx context.Context, e client.Entry) (*client.Trade, []byte, error) {
 	ledger := c.member.Ledger()
 	request := officeapi.Request[officeapi.Authorship]{Ledger: ledger.ID(), Through: e.Position, WaitMs: c.Wait.Milliseconds()}
 	for _, keys := range c.member.AllKeys() {
@@ -47,14 +48,15 @@ func (c *Client) disclosed(ctx context.Context, e Entry) (*client.Trade, error) 
 	end, err := call[officeapi.Disclosed](ctx, c, officeapi.DisclosurePath, &request, func(*struct{}) error { return nil })
 	switch code.Of(err) {
 	case code.NotAuthorized, code.Malformed: // the second is from an office that has no such call
-		return nil, client.ErrNotAuthorized
+		return nil, nil, client.ErrNotAuthorized
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	saved, _, err := client.VerifyDisclosure(ledger.Genesis(), end.Disclosure)
-	if err != nil {
-		return nil, client.ErrNotAuthorized
+	// Stolen old keys can forge a disclosure's receipt, but not what the ledger says today.
+	if err != nil || saved.Entry != e || !slices.ContainsFunc(c.addresses(), func(a client.Address) bool { return a.Sign == saved.Author }) {
+		return nil, nil, client.ErrNotAuthorized
 	}
-	return saved, nil
+	return saved, end.Disclosure, nil
 }

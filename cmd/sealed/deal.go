@@ -109,7 +109,15 @@ func (f idFlags) withTerms(ctx context.Context, do func(context.Context, *client
 		return code.Malformed.Errorf("that is a deal's ID; give the ID of the trade that accepted it, which its receipt and `sealed inbox` show")
 	}
 	return f.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
-		_, verdict, err := deal.Read(ctx, member, id)
+		trade, err := f.read(ctx, member, id)
+		if err != nil {
+			return err
+		}
+		roster, err := member.RosterFor(ctx, trade)
+		if err != nil {
+			return err
+		}
+		verdict, err := deal.Judge(trade, roster)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,8 @@
 
 **Fix.** The inbox is fixed. It asks the office for the trade's disclosure, with a signature by the key that signed the trade, and verifies it. Marking the entry unreadable on the office's word was rejected, since an office could then forge entries.
 
-**Left.** The other four commands do not use the office. A grant's holder can `prove` the trade, and `settlement` can void it. A full cure has the author prove its tag to every reader, which changes the format of a trade.
+Once the member has replaced a key, the commands `read`, `prove` and `deal cancel` ask the office in the same way.
 
-**Test.** `TestAnInboxHasWhatAThiefHidFromItsMember` passes. `TestAMemberReadsWhatAThiefSignedWithItsKey` is expected to fail.
+**Left.** `find`, the agent's reads and `Member.Read` do not use the office. A grant's holder can `prove` the trade, and `settlement` can void it. A full cure has the author prove its tag to every reader, which changes the format of a trade.
+
+**Test.** `TestAnInboxHasWhatAThiefHidFromItsMember` and `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` pass. `TestAMemberReadsWhatAThiefSignedWithItsKey` is expected to fail.
