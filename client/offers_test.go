@@ -117,3 +117,20 @@ func TestAnOfferCountsFromTheLedgersTime(t *testing.T) {
 		}
 	}
 }
+
+func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
+	t.Parallel()
+	g, expires := newGrid(t), time.Now().Add(time.Hour).Truncate(time.Second)
+	profile := g.install(1)
+	operation := fmt.Sprintf("POST /v1/trades/%v/cancellation", g.saveOffer(profile, g.offerToAnn(expires)).ID)
+	call := g.serveAgent(profile)
+	var offer deal.Offer
+	if call(operation, "", fmt.Appendf(nil, `{"expires": %q}`, expires.Format(time.RFC3339)), &offer); !offer.CancelBy.Equal(expires) {
+		t.Errorf("it is open until %v", offer.CancelBy)
+	}
+	for _, body := range []string{"", "{}", "null"} {
+		if status := call(operation, "", []byte(body), nil); status != 200 {
+			t.Errorf("with the body %q it gets %d", body, status)
+		}
+	}
+}

@@ -89,6 +89,8 @@ func (o *Outbox) isRepeat(ord *order, s *slip, receipt *Receipt) (bool, error) {
 	hadBefore := s.Draft == nil || s.repeated || s.fresh && receipt.Position < ord.end
 	if !s.ID.Undated() { // an earlier build made it
 		return hadBefore, nil
+	} else if s.fresh {
+		return hadBefore && ord.Caller == "", nil
 	}
 	for _, keys := range o.member.allKeys() {
 		if origin, ok, err := o.origin(ord, keys); err != nil || ok && keys.IDOf(o.member.ledger.verifier.Ledger(), origin) == s.ID {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // startOnLongLedger opens an outbox whose ledger has grown too much for any search that nobody asked for.
@@ -203,8 +205,10 @@ func TestARecoveryNeedsNoBlockFromBeforeItsBackup(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	_, restored := g.tradeAndRestore((*grid).backUp)
+	blocks := g.Blocks()
+	backedUp := blocks[slices.IndexFunc(blocks, func(b *readtest.Block) bool { return b.Header.End() == 2 })]
 	v := vice{blocks: func(r *api.BlocksResponse) {
-		if first := r.Blocks[0].Block; bytes.Equal(first, wire.Marshal(g.Blocks()[len(g.Blocks())-2].Block)) {
+		if bytes.Equal(r.Blocks[0].Block, wire.Marshal(backedUp.Block)) {
 			t.Error("the block of the backup's last trade was fetched")
 		}
 	}}
@@ -326,6 +330,21 @@ func TestAFormerKeyIsNotLookedUpForEver(t *testing.T) {
 		l.submit(c, l.begin("later"), arrives)
 		if later := l.post.count(api.GatewayServiceLookupProcedure) - soon; soon != 1 || later > 0 {
 			t.Errorf("the first order takes %d look-ups, and the later %d", soon, later)
+		}
+	})
+}
+
+func TestAReferenceThatOneOutboxForgetsIsFreeInAnother(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 430, `gets the receipt of the first`, func(t *testing.T) {
+		g := newGrid(t)
+		for position := range uint64(2) {
+			o := g.outboxAt(t, t.TempDir(), g.good)
+			o.LimitScan(0)
+			r, err := o.SubmitTo(within(t, ample), "order", "bob", always(body))
+			if g.must(err, o.Forget("order")); r.Position <= position {
+				t.Error("the second outbox gets the receipt of the first")
+			}
 		}
 	})
 }

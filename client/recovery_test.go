@@ -18,7 +18,10 @@ import (
 func (g *grid) backUp(profile string) string {
 	copied := filepath.Join(g.t.TempDir(), "copy")
 	time.Sleep(20 * time.Millisecond) // the kernel dates files by a coarse clock
-	g.must(exec.Command("cp", "-a", profile, copied).Run())
+	repeatUntil(g.t, "no temporary file of a running member vanished during the copy", func() bool {
+		g.must(os.RemoveAll(copied))
+		return exec.Command("cp", "-a", profile, copied).Run() == nil
+	})
 	return copied
 }
 
@@ -221,7 +224,7 @@ func TestABackupThatIsTakenDuringATradeDoublesNothing(t *testing.T) {
 	if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
 		t.Errorf("the retry made a second trade, or failed: %v", err)
 	}
-	if files, _ := filepath.Glob(filepath.Join(original, "outbox", "stamp-*")); len(files) != 1 {
+	if files, _ := filepath.Glob(filepath.Join(original, "outbox", "stamp-[1-9]*")); len(files) != 1 {
 		t.Errorf("two trades have left %v", files)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -22,6 +23,7 @@ func (o *Outbox) lastUse(mark share.Mark, except ...ID) (last member.Use, _ erro
 		return last, fmt.Errorf("reading the outbox: %w", err)
 	}
 	for _, u := range uses {
+		u.Position = cmp.Or(u.Position, last.Position) // a reference was freed after all its earlier uses
 		if u.Position >= last.Position && !slices.ContainsFunc(except, func(id ID) bool { return saltAfter(id) == u.Salt }) {
 			last = u
 		}
@@ -42,17 +44,17 @@ func (o *Outbox) saltOf(reference string) ([12]byte, error) {
 	return last.Salt, err
 }
 
-// noteSaved must follow the writing of the trade's slip. It is not synced, since a use that is lost only keeps its reference taken.
+// noteSaved must follow the writing of the trade's slip. A failure is no reason to withhold the receipt.
 func (o *Outbox) noteSaved(mark *share.Mark, id ID, position uint64) {
 	if mark != nil {
-		_ = o.uses.Add(member.Use{Mark: *mark, Salt: saltAfter(id), Position: position}, false)
+		_ = o.uses.Add(member.Use{Mark: *mark, Salt: saltAfter(id), Position: position})
 	}
 }
 
 // noteFreed gives a mark a random salt, since its last trade may be one that the outbox never had a receipt for.
 func (o *Outbox) noteFreed(mark share.Mark) error {
-	u, err := o.lastUse(mark)
-	if stamp, _ := member.ReadStamp(o.dir); err == nil && stamp == noStamp {
+	stamp, err := member.ReadStamp(o.dir)
+	if err == nil && stamp == noStamp {
 		if stamp, err = o.stamp(); err == nil {
 			err = o.writeStamp(stamp)
 		}
@@ -60,9 +62,9 @@ func (o *Outbox) noteFreed(mark share.Mark) error {
 	if err != nil {
 		return err
 	}
-	u.Mark = mark
+	u := member.Use{Mark: mark}
 	rand.Read(u.Salt[:])
-	return o.uses.Add(u, true)
+	return o.uses.Add(u)
 }
 
 // formerKeysSought is how long after a change of its key an outbox looks for each new order under the former ones.
@@ -79,7 +81,7 @@ func (o *Outbox) recentFormerKeys() []*Keys {
 	present := m.Address().Sign
 	first, err := o.lastUse(share.Mark(present[:]))
 	if err == nil && first.Position == 0 {
-		_ = o.uses.Add(member.Use{Mark: share.Mark(present[:]), Position: uint64(time.Now().Unix())}, false) // or else the time starts later
+		_ = o.uses.Add(member.Use{Mark: share.Mark(present[:]), Position: uint64(time.Now().Unix())}) // or else the time starts later
 	} else if err == nil && time.Since(time.Unix(int64(first.Position), 0)).Abs() > formerKeysSought {
 		return nil
 	}

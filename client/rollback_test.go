@@ -165,3 +165,13 @@ func TestARetryLearnsOfANewAuthority(t *testing.T) {
 	g.bad.roster.Store(g.inForce)
 	g.retryGives(profile, first)
 }
+
+func TestASnapshotThatMissesTheStampsPositionDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, snapshot := g.install(1), g.install(1)
+	g.order(profile, "earlier", body)
+	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox")), exec.Command("cp", "-al", filepath.Join(profile, "outbox"), snapshot).Run())
+	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox", "stamp-1"))) // a receipt renamed it as it was to be linked
+	g.retryGives(snapshot, g.order(profile, "order", body))
+}

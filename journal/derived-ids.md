@@ -24,9 +24,9 @@ The ledger already gives an ID one position. So a retry needs no detection, no s
 [The bytes](../docs/spec/sharing.md#drafting) hash the member's seed, so nobody else can derive an ID or link two.
 
 - **The counterparty's keys.** The hash takes the oldest address that the name has had, and the body for that address. A replaced key so changes nothing. Looking up one ID for each old address was the first plan, but it would tell a gateway that the counterparty is one of the few who have replaced a key. Two drafts of one order can so differ in their reader. They say the same, and the receipt's tags show which was saved.
-- **The author's keys.** Another seed gives another ID. A member that has former keys looks up the ID under each before it drafts. Its gateway knows that history anyway.
+- **The author's keys.** Another seed gives another ID. A member that has former keys looks up the ID under each before it drafts, for a week after its folder first meets the new key. The dealers see those look-ups.
 - **Refusals.** `expired_offer`, `bad_offer`, `unknown_member` and a withdrawal rest on a quorum's proof that the ID is absent, and no longer on the folder.
-- **Freeing a reference.** `Forget` gives it a random salt. A deleted slip leaves its ID in `stamp.saved`, which an image takes back with the slip. A draft that gets the receipt of such an ID is made again under the next of a chain.
+- **Freeing a reference.** `Forget` gives it a random salt. A deleted slip leaves a record in `stamp`, whose ID salts the next trade. An image takes that record back with the slip.
 - **Who accepted an offer.** The agent's key is hashed in, so the ID says whose it was, after any restoration.
 - **The search at the start** stays, for 2 s at most, and nothing is concluded from it. It lets a short ledger refuse another body, and finds the trades of earlier builds.
 
@@ -43,12 +43,13 @@ At 20,000 trades a second a dealer has 50 µs for each in that step. **The cost 
 
 - Everyone can see that a trade came from an outbox, and nobody when it was drafted. A later era of the vault key could not go by such a birth.
 - A gateway asks one dealer for an undated trade's position before a look-up, to keep those that may wait for an archive in their own queue.
-- A member with former keys pays a proof of absence for each of them with each new reference.
-- An outbox grows by 50 bytes for each trade, and 28 for each `Forget`.
+- A member with former keys pays a proof of absence for each of them with each new reference in that week.
+- An outbox grows by 32 bytes for each trade and each `Forget`.
+- Two outboxes of a member cannot use one reference for equal trades ([430](bugs/430-derived-ids-show-and-cost-more.md)).
 
 ## Wrong guesses
 
-- Deleting a slip seemed to promise nothing. A tester showed that it is the only way in which the command and the agent can use a reference again, and the first version then gave a standing order last week's receipt.
+- Deleting a slip seemed to promise nothing. A tester showed that it is the only way in which the command and the agent can use a reference again, and the first version then gave a standing order last week's receipt. The second [doubled trades](bugs/428-reusing-a-reference-went-wrong.md).
 - Birth 0 seemed as good as any. Each new table of a dealer's index would then span all history.
 - A verdict of "binds nobody" seemed safe to repeat from a slip. The random test found otherwise in 8 seeds of 500 ([425](bugs/425-void-under-a-former-key.md)).
 
@@ -63,6 +64,7 @@ These need a rollback that no search has found, or a second copy.
 
 - Another body or counterparty under a lost reference is a new trade. So is an acceptance under another key, though the deal counts once.
 - A trade that an earlier build made has a random ID.
-- A reference that was freed and used again after the image was taken has lost its salt or its line. So has one that an earlier build freed, whose equal order then gets the old receipt.
+- A reference that was freed and used again after the image was taken has lost its salt.
 - The trades of a former key that is lost cannot be found. `member recover` says so.
+- A key that every gateway refuses [cannot ask](bugs/426-a-removed-member-was-told-to-retry.md), and gets `unknown_member`.
 - In an outage, the agent withdraws a request that this run took and has not sent, though a lost run may have saved its key.

@@ -78,9 +78,19 @@ type cancelInput struct {
 	Offering
 	TradePath
 	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is in 15 minutes."`
+	Body    *struct {
+		_       struct{}  `nullable:"true"`
+		Expires time.Time `json:"expires,omitzero" doc:"In place of the parameter."`
+	}
 }
 
 func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*deal.Offer], error) {
+	if in.Body != nil && !in.Body.Expires.IsZero() {
+		if !in.Expires.IsZero() && !in.Expires.Equal(in.Body.Expires) {
+			return nil, client.ErrMalformed.Errorf("the query and the body give different expiries")
+		}
+		in.Expires = in.Body.Expires
+	}
 	offer, err := a.answers.once(offering{
 		operation: "cancel", key: in.Key, request: []any{in.ID, in.Expires.Unix()}, expires: in.Expires,
 		terms: func() (deal.Terms, error) {

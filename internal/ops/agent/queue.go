@@ -244,6 +244,8 @@ func (q *queue) askLedger(ctx context.Context, e *entry) error {
 	if !q.waits(e.Key) || q.sender.mayBeSaved(e.Key) || !e.inherited && q.stalled() {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
 	var r request
 	err := q.load(e.Ticket, &r)
 	if err == nil {

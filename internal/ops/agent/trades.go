@@ -82,7 +82,7 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error)
 		r.Key, err = a.chooseKey(r)
 	}
 	if err == nil {
-		err = a.checkEncoding(ctx, r, in.Encoding)
+		err = a.checkEncoding(ctx, r, in.Encoding, in.until())
 	}
 	if err != nil {
 		return nil, err
@@ -101,11 +101,13 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error)
 }
 
 // checkEncoding refuses a compressed body, unless its key has a trade already. Some libraries name their charset in that header.
-func (a *Agent) checkEncoding(ctx context.Context, r *request, encoding string) error {
+func (a *Agent) checkEncoding(ctx context.Context, r *request, encoding string, until time.Time) error {
 	if slices.Contains([]string{"", "identity", "utf-8", "utf8"}, strings.ToLower(encoding)) || a.queue.waits(a.referenceOf(r.Key)) {
 		return nil
 	}
 	if !r.Keyless {
+		ctx, cancel := context.WithTimeout(ctx, lookupTime(until))
+		defer cancel()
 		if unsent, err := a.provenUnsent(ctx, r); !unsent {
 			return err
 		}
@@ -134,10 +136,14 @@ func (a *Agent) enqueue(r *request) (*entry, error) {
 // leastLookup is the time that fetching a saved trade's receipt gets, however short the caller's wait.
 const leastLookup = 3 * time.Second
 
+func lookupTime(until time.Time) time.Duration {
+	return min(max(time.Until(until), leastLookup), callTimeout)
+}
+
 // await returns the receipt of a request that enqueue took, or its entry if it is still queued after the wait.
 func (a *Agent) await(ctx context.Context, r *request, e *entry, until time.Time) (*client.Receipt, *OutboxEntry, error) {
 	if e == nil {
-		receipt, err := a.repeat(ctx, r, min(max(time.Until(until), leastLookup), callTimeout))
+		receipt, err := a.repeat(ctx, r, lookupTime(until))
 		return receipt, nil, err
 	}
 	ctx, cancel := context.WithDeadline(ctx, until)
@@ -230,8 +236,6 @@ func (a *Agent) provenUnsent(ctx context.Context, r *request) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, leastLookup)
-	defer cancel()
 	fate, err := a.outbox.LearnFate(ctx, order)
 	return fate == client.Unsent, err
 }

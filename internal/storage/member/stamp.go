@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/storage/plain"
@@ -93,18 +95,28 @@ func ReadStamp(dir string) (Stamp, error) {
 	}
 	defer f.Close()
 	r, err := readRecord(f)
+	var listed []uint64
+	if _, unlisted := os.Stat(positionPath(dir, r.Position)); unlisted == nil || r.Position == 0 {
+		listed = []uint64{r.Position}
+	} else {
+		// A listing can miss a file that is being renamed. A writer that holds the lock for long renames nothing.
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if unlock, err := plain.Lock(ctx, f.Name()); err == nil {
+			defer unlock()
+		}
+		r, err = readRecord(f)
+		listed = listedPositions(dir)
+	}
 	if err != nil {
 		return Stamp{}, err
 	}
 	if r.File != plain.Identity(f) || r.State > ProbablyNew {
 		r.State = Restored
 	}
-	if _, err := os.Stat(positionPath(dir, r.Position)); err != nil && r.Position > 0 {
-		// A snapshot of hard links shares the stamp, which so moves on without its slips. If no position is listed, the folder was only tidied.
-		listed := listedPositions(dir)
-		if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
-			r.State, r.Position = Restored, latest
-		}
+	// A snapshot of hard links shares the stamp, which so moves on without its slips. If not even position 0 is listed, the folder was only tidied.
+	if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
+		r.State, r.Position = Restored, latest
 	}
 	return Stamp{r.State, r.Key, r.Position}, nil
 }
@@ -143,15 +155,24 @@ func positionPath(dir string, position uint64) string {
 	return filepath.Join(dir, fmt.Sprint(stampFile, "-", position))
 }
 
-// movePosition renames the file of one position for another.
+// movePosition renames the file of one position for another. That of position 0 stays, since a snapshot
+// can miss the one that moves. It is a link to that one, so that a clean-up by age takes both or neither.
 func movePosition(dir string, from, to uint64) error {
-	err := os.Rename(positionPath(dir, from), positionPath(dir, to))
-	if errors.Is(err, fs.ErrNotExist) {
-		for _, stale := range listedPositions(dir) {
-			_ = os.Remove(positionPath(dir, stale)) // another writer may have renamed it
-		}
-		return os.WriteFile(positionPath(dir, to), nil, 0o600)
+	zero, next, err := positionPath(dir, 0), positionPath(dir, to), fs.ErrNotExist
+	if from > 0 && to > 0 {
+		err = os.Rename(positionPath(dir, from), next)
 	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.Link(zero, next); err != nil {
+			err = os.WriteFile(next, nil, 0o600)
+		}
+		for _, stale := range listedPositions(dir) {
+			if stale > 0 && stale != to {
+				_ = os.Remove(positionPath(dir, stale)) // another writer may have renamed it
+			}
+		}
+	}
+	_ = os.Link(next, zero) // it exists, or else the file system has no links, and so no such snapshots
 	return err
 }
 
@@ -175,5 +196,6 @@ func (s Stamp) Write(dir string) error {
 	if err == nil && (s.State != Complete || old.State != Complete) {
 		err = errors.Join(f.Sync(), plain.SyncName(path))
 	}
+	plain.Unlock(f)
 	return errors.Join(err, f.Close())
 }

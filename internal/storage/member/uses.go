@@ -41,8 +41,8 @@ func NewUseLog(dir string) *UseLog {
 	return &UseLog{path: filepath.Join(dir, stampFile), marks: make(map[uint32]struct{})}
 }
 
-// Add appends a use. The outbox must have a stamp.
-func (l *UseLog) Add(u Use, durably bool) error {
+// Add appends a use durably. The outbox must have a stamp.
+func (l *UseLog) Add(u Use) error {
 	f, err := os.OpenFile(l.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (l *UseLog) Add(u Use, durably bool) error {
 		return err
 	}
 	_, err = f.Write(binary.BigEndian.AppendUint64(slices.Concat(u.Mark[:], u.Salt[:]), u.Position))
-	if err == nil && durably {
+	if err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

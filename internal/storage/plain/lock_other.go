@@ -51,3 +51,6 @@ func lockFolder(path string) (unlock func(), err error) {
 
 // TryLock is not supported on these systems.
 func TryLock(*os.File) error { return ErrNoLocks }
+
+// Unlock does nothing here.
+func Unlock(*os.File) {}

@@ -61,3 +61,6 @@ func lockIfCurrent(f *os.File) (bool, error) {
 	named, err := os.Stat(f.Name())
 	return err == nil && os.SameFile(locked, named), err
 }
+
+// Unlock undoes TryLock. Closing f does not while a child that is being started has a copy of it.
+func Unlock(f *os.File) { _ = syscall.Flock(int(f.Fd()), syscall.LOCK_UN) }

@@ -1,0 +1,24 @@
+# Verdicts on suspected doubles and misreported fates
+
+Testers and reviewers, all models, left these as suspicions or as the rest of a bug. "Run" means on real processes with four dealers, beside a control.
+
+| Suspicion | Verdict |
+|---|---|
+| A disk image, a copy outside Linux, an emptied outbox, two running copies or a trade in flight doubles a retry | Fixed by [derived IDs](derived-ids.md), and run, except outside Linux. Another body, and the trades of earlier builds, remain as [316](bugs/316-a-disk-image-doubles-a-debt.md). |
+| A receipt before `member recover`, an unasked recovery, or an interrupted one hides a gap | Run: no trade is doubled. |
+| A recovery forgets a written-off trade, which then returns | Run: the retry gets the first receipt. The scene no longer waits for nodes that lack their archives to be ready. |
+| A saved deal fails while a new key awaits its decree | Fixed earlier, as bug 297. |
+| A damaged queue file lets a saved trade be withdrawn | Run: it is `in_doubt`. |
+| The repeat of a request with no key trades twice | Guarded after a 202 or a crash ([415](bugs/415-a-keyless-trade-blocked-equal-ones.md)). If a 200 is lost on its way, nothing tells the repeat from a second trade. |
+| An offer is signed twice after a lost disk, or if its time is spelled otherwise; its terms stay on disk | [421](bugs/421-an-offers-key-was-only-a-file.md), fixed except for the default expiry. |
+| A damaged record of an offer's key fails every repeat | By reading, rightly, since an offer may be out. The message now says what to do. |
+| A cancellation ignores the expiry in its body | Fixed ([429](bugs/429-a-cancellation-ignored-its-body.md)). |
+| An entry that e4252846 stored as failed stays so once its key is saved | Fixed ([416](bugs/416-a-saved-key-stayed-failed.md)). |
+| An expired acceptance is said to stand | Run: its key is free. It fails only once the ledger can be asked, so the scene now ends the outage first. |
+| An author that is not admitted sends to a retired key | Fixed ([424](bugs/424-a-new-key-sent-to-a-retired-one.md)). |
+| A paused writer moves a checkpoint back | Fixed in both SDKs (bug 83), by a forced order of events. |
+| `Flush` spends its caller's time on a lock | Fixed earlier (bug 141): `TestFlushDoesNotSpendItsCallersTimeOnALockedSlip` passes. |
+| Liars keep a TypeScript process alive for ten minutes | Read, and not run. A roster's download still outlasts its call by that long, so that short calls make progress. No answer is wrong. |
+| Two `deal accept` both succeed if a slip's lock is held for over 2 s | Read, and not run. Both print the one receipt. Saying `replayed` to both would be worse. |
+| A backup brings back a request that was withdrawn since | Read, and not run. A withdrawal is on no ledger, so nothing can know of it. |
+| An acceptance's key can serve a plain trade too | Read. They are two trades that the caller asked for, and each is saved once. |
