@@ -43,14 +43,15 @@ type rosterNews struct {
 
 func (n *rosterNews) note() { n.at.Store(new(time.Now())) }
 
-func (n *rosterNews) within(d time.Duration) bool {
+func (n *rosterNews) since(t time.Time) bool {
 	at := n.at.Load()
-	return at != nil && time.Since(*at) < d
+	return at != nil && at.After(t)
 }
 
-// refresh asks a gateway, unless the news is younger than the patience. One call asks for all, and another joins it in each patience.
-func (n *rosterNews) refresh(ctx context.Context, g *gateway, patience time.Duration, ask func() error) error {
-	for !n.within(patience) {
+// refresh asks a gateway, unless there is news from the patience before a call began, or later. So a
+// slow call needs no more proofs than a quick one. One call asks for all, and another joins it in each patience.
+func (n *rosterNews) refresh(ctx context.Context, g *gateway, began time.Time, patience time.Duration, ask func() error) error {
+	for !n.since(began.Add(-patience)) {
 		turn, end := context.WithTimeout(context.Background(), patience)
 		other, taken := n.asking.LoadOrStore(g, turn)
 		if !taken {
@@ -80,10 +81,10 @@ func (l *Ledger) noteNewReceipt(r *Receipt) {
 
 // maySend reports whether a draft's parties are known to be in force, since a thief may hold keys that are retired. It asks the
 // gateway that would get the trade, unless the Ledger has just had word of the roster, or keeps none.
-func (m *Member) maySend(ctx context.Context, g *gateway, d *Draft) (bool, error) {
+func (m *Member) maySend(ctx context.Context, g *gateway, d *Draft, began time.Time) (bool, error) {
 	l, covered := m.ledger, true
 	if r := l.Roster(); r != nil && r.Number > 0 {
-		err := l.news.refresh(ctx, g, l.options.Patience, func() error {
+		err := l.news.refresh(ctx, g, began, l.options.Patience, func() error {
 			tip, err := m.awaitedTip(ctx, g)
 			if covered = err == nil && (tip.Roster.Number == 0 || l.Roster().Speaks(l.verifier, tip.Roster)); covered {
 				_, err = m.rosterAt(ctx, tip)

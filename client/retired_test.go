@@ -8,6 +8,8 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
@@ -93,4 +95,17 @@ func TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown(t *testing.T) {
 	if n := g.calls(api.GatewayServiceTipProcedure) + g.calls(api.GatewayServiceRosterProcedure); n != 1 {
 		t.Errorf("the members of one Ledger made %d other calls", n)
 	}
+}
+
+func TestASaveThatIsShedProvesTheTipOnce(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		g, p := newSimulatedGrid(t)
+		p.expect(arrives, nil)
+		p.set(refusingOnly(submits, 5, code.Overloaded.After(2*time.Second, "no room")))
+		_, err := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author).Submit(t.Context(), counterparty, body)
+		if n := p.count(api.GatewayServiceTipProcedure); n != 1 || err != nil {
+			t.Errorf("it took %d proofs: %v", n, err)
+		}
+	})
 }
