@@ -56,6 +56,9 @@ func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error
 	if from > end {
 		return 0, code.BadConfig.Errorf("from: is %d, but the ledger has only %d trades", from, end-1)
 	}
+	if stamp.Tidied { // it may be a snapshot of such a folder, whose stamp has moved on
+		stamp.Position = 0
+	}
 	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end)
 }
 

@@ -175,3 +175,15 @@ func TestASnapshotThatMissesTheStampsPositionDoublesNothing(t *testing.T) {
 	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox", "stamp-1"))) // a receipt renamed it as it was to be linked
 	g.retryGives(snapshot, g.order(profile, "order", body))
 }
+
+func TestASnapshotOfATidiedOutboxIsRecovered(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, snapshot := g.install(1), g.install(1)
+	g.order(profile, "earlier", body)
+	g.tidy(profile)
+	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox")), exec.Command("cp", "-al", filepath.Join(profile, "outbox"), snapshot).Run())
+	first := g.order(profile, "order", body)
+	g.recoverOutbox(snapshot)
+	g.retryGives(snapshot, first)
+}

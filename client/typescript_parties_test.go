@@ -61,8 +61,7 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	// A gateway that held a split back has it saved after the retirement.
 	draft, err := g.ledger.UnmarshalDraft(relayed.Draft)
 	must(t, err)
-	author, _ := g.start(g.install(ann))
-	_, err = author.Save(within(t, ample), draft)
+	_, err = g.as(readtest.Author).Save(within(t, ample), draft)
 	must(t, err)
 	ts.expect(code.UnknownMember, relayed)
 

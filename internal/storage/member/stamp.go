@@ -28,6 +28,8 @@ type Stamp struct {
 	State    OutboxState
 	Key      sign.PublicKey // the member's, or zero if that is not recorded yet
 	Position uint64         // of its latest receipt or search; a search begins after it
+
+	Tidied bool // set by ReadStamp if no file vouches for the position
 }
 
 // An OutboxState says whether an outbox may have missed trades after its stamp's position.
@@ -118,7 +120,7 @@ func ReadStamp(dir string) (Stamp, error) {
 	if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
 		r.State, r.Position = Restored, latest
 	}
-	return Stamp{r.State, r.Key, r.Position}, nil
+	return Stamp{r.State, r.Key, r.Position, len(listed) == 0}, nil
 }
 
 // readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.
