@@ -206,12 +206,14 @@ func TestTypeScriptInABrowser(t *testing.T) {
 
 // serveBrowsers adds a second listener to a gateway's config, and returns its address.
 func serveBrowsers(t *testing.T, c *devnet.Cluster, gateway, settings string) string {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, release, err := devnet.ReservePorts(1) // any outgoing connection could take one that the system chose
 	must(t, err)
+	t.Cleanup(release)
+	address := fmt.Sprint("127.0.0.1:", ports[0])
 	path := filepath.Join(c.Dir, "processes", gateway, "config.toml")
 	config, err := os.ReadFile(path)
-	must(t, err, free.Close(), os.WriteFile(path, fmt.Appendf(config, "[browsers]\nlisten = %q\n%s\n", free.Addr(), settings), 0o600))
-	return free.Addr().String()
+	must(t, err, os.WriteFile(path, fmt.Appendf(config, "[browsers]\nlisten = %q\n%s\n", address, settings), 0o600))
+	return address
 }
 
 // writeCertificate makes one for loopback, and returns the fingerprint by which Chromium can be told to trust it.

@@ -30,3 +30,15 @@ The method is the same. Relaying, the allowance for slow disks and a member's ne
 | 3 | 0e86aef1 | 5,659 | 565 | 1,856 | 170 | 353 | 1 |
 
 Dealers took 1% more. **This load uses no outbox,** so it leaves out [derived IDs](derived-ids.md#what-it-costs), whose cost grows with history.
+
+## Under overload, at 09f6da91
+
+`tools/collapse.py` played three scenes at once, on the same kind of VM, with the commits in turn. The figures are the worst 10 s as a share of capacity, of which 80% passes, and then the calls of `Tip` in thousands.
+
+| Scene | e4252846 | 09f6da91 |
+|---|---|---|
+| `twice` | 93, 88, 96%; 40, 41, 40 | 94, 90, 62%; 47, 47, 49 |
+| `fivefold` | 81, 83, 91%; 50, 50, 50 | 78, 84, 66%; 70, 70, 66 |
+| `cpu` | 54, 56, 36%; 38, 43, 45 | 46, 52, 35%; 80, 79, 64 |
+
+The third pair lost 182 and 473 core-seconds to the host. **The calls show a regression:** since the fix of [317](bugs/317-save-encrypts-to-a-retired-key.md), each retry of a slow `Save` proved the tip again, with no budget. A save now proves it at most once.

@@ -1,6 +1,6 @@
 # Checks that had become weaker
 
-**The problem.** A model read the 352 commits from 8315baf to e4252846, and listed each promise, test and check that had been fitted to a failure. Each row was then tried. 
+**The problem.** A model read the 352 commits from 8315baf to e4252846, and listed each promise, test and check that had been fitted to a failure. Each row has a verdict below. Another model checked them, and its objections are worked in. 
 
 ## Storms
 
@@ -11,7 +11,7 @@ Of 800 trials on seeds 1 to 400, two halted, on seeds 236 and 299. Repeating tho
 | What halted | Verdict |
 |---|---|
 | A dealer that lost its watermark as a standby, beside f silent ones | [Bug 207](bugs/207-a-lost-watermark-follows-a-standby-into-its-seat.md). It is printed as `KNOWN`, the silent dealers return, and every check goes on |
-| The same, where a silent one abstains too | Bug 207 again. Only an operator can end it, so the trial ends. **We had guessed that one returning dealer always ends the halt** |
+| The same, where a silent one abstains too | Bug 207 again. Only an operator can end it, so the trial ends, without its last reads. **We had guessed that one returning dealer always ends the halt** |
 | A winner that was locked out at its seating, or lost its key file as a late winner | The rig's mistake. The threat model counts both among the f, and now the rig does |
 
 After that, 60 trials of 236 and 40 of 299 passed, with eight symptoms of 207. So did CI's 24 seeds, 20 times each.
@@ -28,7 +28,7 @@ After that, 60 trials of 236 and 40 of 299 passed, with eight symptoms of 207. S
 
 **A wrong guess about P19.** With a plain half second, 15 of 3,686 calls were late, by up to 1.8 s, and their stacks were all in the SDK's loop, which looked like a spin. But 500 calls to dead gateways used 2 s of CPU in 15 s, and were at most 6 ms late. The check plays 40 members in one process, which shared four cores with 17 restarting ones. So it counts only the time in which none of its goroutines waits for a processor, and keeps their stacks.
 
-**P49's capacity is a lower bound.** The overload saved 5,932 trades and the measuring load 1,134, since the cluster's delay bounds the second. `make test-collapse` measures against a true capacity.
+**P49's capacity is a lower bound.** The overload saved 5,932 trades and the measuring load 1,134, since the cluster's delay bounds the second. `make test-collapse` measures against a true capacity. So the scene would pass a fall of 85%, and it keeps its old rule too. CI plays neither it nor the archives' scenes.
 
 ## Roster files
 
@@ -38,12 +38,13 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 
 `pause_ms` ran from the closing block to the next, so it gave 288 ms beside 8.7 s with no block in keying. It is now the longest wait for any block from the draw on.
 
-## Two more tests that failed now and then
+## Three more tests that failed now and then
 
 | Test | Made to fail | Cause | After |
 |---|---|---|---|
 | `TestHundredsOfStrangersKeepOutNoRekeyOrReset` | 1 of 7, raced, eight at once on two cores; 0 of 50 with four on four | The test's. It dialled the links that must stay beside its 300 attackers, and counted a handshake that timed out as a displaced link. **We had guessed a retired key** | 24 of 24, raced, eight at once on four cores |
 | `TestVotersDoNotServeAGrantThatMayBeRevoked` | 10 of 125 on busy cores | The test's. An idle proposer may seal empty blocks before the turn reaches a dealer that has the decree. The test hid the first block, and kept an old folder from fetching the others | 61 of 61 |
+| `TestTypeScriptInABrowser` | Once in CI, and not made to repeat | The test's. It freed a port that the system had chosen, which was taken before its gateway listened | It reserves one outside that range |
 
 ## The other rows
 
@@ -51,7 +52,7 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 |---|---|
 | P32: two liars hold a member | Fixed: 237, 253 and 441 to 443 |
 | P18 and P42 after full disks; 235's test was skipped | Fixed: 234 and 235, whose test always runs |
-| P29: a reset needed `call-round`, which four tests supplied | Fixed as 374, and the tests are restored |
+| P29: a reset needed `call-round`, which four tests supplied | Fixed as 374, and three tests are restored. The fourth again waits out 15 minutes, as a dealer that has lost its secrets still must |
 | A test slept through a gateway's 15 minutes | Fixed as 500, and the sleep is gone |
 | Votes were not relayed, and three scenarios had no heir | Ported, and fixed in part: 470 |
 | Honest turns at 64 seats, lockers' waits, liars that come and go | Restored. What fails is an expected failure of 202 |
@@ -61,12 +62,14 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 | A forged look-up could end in either of two codes | Strict again |
 | Half of 155 was called a limit | Fixed in part: 458 |
 | Stalls in keying, after a partition and in a refill had no number | 254 and 239 are open, with tests. 240 is fixed |
-| 80% under overload became 62% | P49 says 80%, and the miss is 232 |
+| 80% under overload became 62% | `make test-collapse` asks for 80%, and the miss is 232 |
 | P21's second, and P23's 300 bytes | The promises stand, and name their misses. Neither has a test that shows the miss, since P21's takes many machines |
 | P30 needs a recent anchor | **Not restored.** Without one a newcomer must check each committee's seals, or old shares could forge a pin (95) |
 | 92 to 97 and 133 became limits | They keep their expected failures. 92 has a known cure, which is a feature |
 | 115 gained a worse case | Open, with its test |
 | The upgrade from 8315baf pauses saving | Not restored: the two engines cannot vote together |
 | Eight cores for a scene of collapse; absent winners owe no erasure; calls may share a round | Left. The reviewer too found them justified |
-| CI's workloads waive p99 and settlement's lag | **Left.** Two clusters of 128 nodes share 32 cores there, so those limits would measure the crowding. The stall that this hid has a test of its own (254), and the report now shows it |
+| CI's workloads waive p99 and settlement's lag | **Left.** In one run of CI the report gave `handover` a pause of 6.9 s, and `siege` 0.9 s. Nothing fails on that: 254's test shows the full block, and not the stall |
+| The promise check held with files in memory, and at low rates | Not yet run again |
+| An archive was not whole at rest; saving resumed after 14.5 s; `make test-narrow` lost two processes | The first is 241, and the second may be 239. The third is not yet run again |
 | CI plays 3 of 12 scenes of collapse, and 3 of 57 of the promise check | Left so far |

@@ -23,15 +23,19 @@ func (p *play) overload() {
 	slowed := without(p.nodes, b.victims)
 	crawl := func(eachSecond func()) (saved uint64) {
 		before, _ := p.load.reached()
-		for range seconds {
-			eachSecond()
-			pause(slowed)
-			time.Sleep(950 * time.Millisecond)
-			resume(slowed)
-			time.Sleep(50 * time.Millisecond)
+		for range 2 {
+			for range seconds / 2 {
+				eachSecond()
+				pause(slowed)
+				time.Sleep(950 * time.Millisecond)
+				resume(slowed)
+				time.Sleep(50 * time.Millisecond)
+			}
+			after, _ := p.load.reached()
+			p.record.saw("saving while slowed", "P49", unless(after-before > saved, "nothing was saved in %d s", seconds/2))
+			saved = after - before
 		}
-		after, _ := p.load.reached()
-		return after - before
+		return saved
 	}
 
 	var trading sync.WaitGroup
@@ -53,7 +57,7 @@ func (p *play) overload() {
 		}
 	})
 	log.Printf("        %d trades were saved under overload, and %d before it", saved, capacity)
-	p.record.saw("saving under overload", "P49", unless(saved > 0 && 5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
+	p.record.saw("saving under overload", "P49", unless(5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
 	if p.gateways[0].shedTrades() == shed {
 		fatal("%s has shed no trade, so it was not overloaded", p.gateways[0].Name)
 	}

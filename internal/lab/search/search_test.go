@@ -98,6 +98,11 @@ func TestSearch(t *testing.T) {
 	if *planFlag == "" && totals.trials > 3 && (totals.lies == 0 || totals.receipts == 0) {
 		t.Error("the trials told no lie, or checked no receipt")
 	}
+	for bug, count := range totals.known {
+		if count > 1+totals.trials/4 {
+			t.Errorf("bug %d is rare, so it does not explain %d halts", bug, count)
+		}
+	}
 }
 
 func report(heading string, o result) {

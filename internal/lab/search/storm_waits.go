@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,7 +26,8 @@ func (t *stormTrial) requireTrade() {
 // If over f have lost their watermarks or signing records, only their operators can end it, so the trial ends.
 func (t *stormTrial) endKnownHalt() {
 	if t.easeKnownHalt() {
-		t.end("", "")
+		o := cmp.Or(t.lapse.Load(), new(Outcome))
+		t.end(o.Broken, o.Detail)
 	}
 }
 
