@@ -44,6 +44,7 @@ const schemaVersion = 2
 type dialect struct {
 	driver        string
 	types         *strings.Replacer
+	insert        string             // the verb
 	hasSchema     string             // a query
 	parameter     func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
 	among         func(positions []int64) (condition string, argument any)
@@ -54,6 +55,7 @@ type dialect struct {
 var (
 	postgres = &dialect{
 		driver:    "pgx",
+		insert:    "INSERT",
 		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;"),
 		hasSchema: `SELECT to_regclass('office') IS NOT NULL`,
 		parameter: func(n int) string { return fmt.Sprint("$", n) },
@@ -67,6 +69,7 @@ var (
 	}
 	sqlite = &dialect{
 		driver:    "sqlite",
+		insert:    "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
 		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", ""),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter: func(int) string { return "?" },

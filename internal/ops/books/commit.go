@@ -282,5 +282,5 @@ func (d *dialect) insertion(table string, rows, columns int) string {
 		}
 		tuples[r] = "(" + strings.Join(parameters, ",") + ")"
 	}
-	return "INSERT INTO " + table + " VALUES " + strings.Join(tuples, ",")
+	return d.insert + " INTO " + table + " VALUES " + strings.Join(tuples, ",")
 }
