@@ -199,6 +199,9 @@ func TestAnOfficeCannotForgeAnInbox(t *testing.T) {
 	if _, err := inbox(ctx, office.New(g.member(settlementSeed), serving(readtest.Settlement, good+end))); !errors.Is(err, office.ErrBadInbox) {
 		t.Errorf("another's trade in a grant holder's inbox gives %v", err)
 	}
+	if items, err := inbox(ctx, office.New(eve, serving(readtest.Settlement, good+`{"code":"unconfirmed"}`))); len(items) != 1 || !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("an inbox that the office does not confirm has %d trades, and ends with %v", len(items), err)
+	}
 	if _, err := inbox(ctx, office.New(eve, serving(readtest.Author, end))); !errors.Is(err, client.ErrUnauthenticated) {
 		t.Errorf("an impostor's empty inbox gives %v", err)
 	}

@@ -45,7 +45,7 @@ type Links struct {
 
 // A Gap is what a caller that goes by a cursor may be missing, since the office cannot tell the parties of a trade that it has not read.
 type Gap struct {
-	// Returned has the member's trades before the cursor that were recovered only once the office had reached it. Ask again from before them.
+	// Returned has the member's trades before the cursor that were written off, and may have been recovered since it was given out. Ask again from before them.
 	Returned []uint64 `json:"returned,omitempty"`
 }
 

@@ -51,7 +51,7 @@ type inboxCommand struct {
 func (c *inboxCommand) Run(ctx context.Context) error {
 	return c.withOffice(func(o *office.Client) error {
 		o.OnGap = func(gap office.Gap) {
-			fmt.Fprintf(os.Stderr, "Your trades at positions %v were written off, and have been recovered since position %d. --after %d lists them.\n", gap.Returned, c.After, gap.Returned[0]-1)
+			fmt.Fprintf(os.Stderr, "Your trades at positions %v were written off, and an inbox up to position %d may have lacked them. --after %d lists them.\n", gap.Returned, c.After, gap.Returned[0]-1)
 		}
 		for item, err := range o.Inbox(ctx, office.Query{After: c.After, Since: c.Since, Until: c.Until}) {
 			if err == nil && c.JSON {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/ops/books"
 	"tidewater.example/sealed/internal/ops/books/markettest"
 	"tidewater.example/sealed/office"
 )
@@ -70,8 +71,14 @@ func TestAnInboxNamesWhatHasReturnedBehindItsCursor(t *testing.T) {
 	must(t, b.RetryLost(t.Context(), source{m.Roster, trades}))
 	must(t, b.Follow(t.Context(), source{m.Roster, trades}))
 	for cursor, want := range map[uint64][]uint64{0: nil, 3: {1}, 4: nil} {
-		if gap, err := b.Gap(t.Context(), "bob", cursor, 4); err != nil || !slices.Equal(gap.Returned, want) {
+		if gap, err := b.Gap(t.Context(), "bob", cursor, books.Past{}); err != nil || !slices.Equal(gap.Returned, want) {
 			t.Errorf("behind position %d are %v: %v", cursor, gap.Returned, err)
+		}
+	}
+	refilled, past := open(t, markettest.Databases["SQLite"](t), m, trades...), books.Past{End: 4, WrittenOff: []client.Span{{First: 1, Last: 2}}}
+	for cursor, want := range map[uint64][]uint64{0: nil, 3: {1}, 4: nil} {
+		if gap, err := refilled.Gap(t.Context(), "bob", cursor, past); err != nil || !slices.Equal(gap.Returned, want) {
+			t.Errorf("in new books, behind position %d are %v: %v", cursor, gap.Returned, err)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package books
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -20,37 +19,6 @@ func (b *Books) Inbox(ctx context.Context, member string, q office.Query, throug
 		return err
 	})
 	return page, err
-}
-
-// Gap returns what an inbox from a cursor on cannot list.
-func (b *Books) Gap(ctx context.Context, member string, after, through uint64) (*office.Gap, error) {
-	gap := new(office.Gap)
-	return gap, b.read(ctx, func(v *view) (err error) {
-		gap.Returned, err = v.returnedBehind(optional(member), int64(min(after, through)))
-		return err
-	})
-}
-
-// returnedBehind returns the first positions of a member's trades, up to a cursor, that were posted once the books had reached it.
-func (v *view) returnedBehind(member optional, cursor int64) (own []uint64, _ error) {
-	comebacks, err := v.comebacks()
-	if err != nil {
-		return nil, err
-	}
-	var positions []int64
-	for _, c := range comebacks {
-		if c.position <= cursor && c.postedAt >= cursor {
-			positions = append(positions, c.position)
-		}
-	}
-	slices.Sort(positions)
-	trades, err := v.tradesAt(positions...)
-	for _, t := range trades {
-		if (t.author == member || t.counterparty == member) && len(own) < officeapi.InboxPage {
-			own = append(own, uint64(t.position))
-		}
-	}
-	return own, err
 }
 
 // selected returns the positions of an inbox's page.
