@@ -27,3 +27,6 @@ TypeScript keeps to no gateway. It takes the least busy for each call, and for 1
 ## The cost
 
 In simulated time, a member with no tokens on a ledger that is slow for all makes at most two dials a minute, each of which can be declined, and no copy. `TestMembersSendLittleToGatewaysThatAreAllFull` keeps its limits. Nothing here has run with 40,000 members.
+
+The first run of `make test-collapse` afterwards had `fivefold` at 78% of capacity, which fails, with other changes in the same build. One guess was that slow proofs now move members early in an overload, while they have tokens.
+A simulation did not bear that out. With 500 members and four gateways that shed 60% of trades, handshakes went from 1,256 to 1,261 and attempts from 52,956 to 53,816. Three other overloads raised neither by over 2.2%. Making such moves trials changed nothing, and was not kept.
