@@ -50,7 +50,7 @@ func TestAClosedPeriodRepeatsAndItsCorrectionsAddUpAsTradesReturn(t *testing.T) 
 			must(t, b.Follow(t.Context(), source{m.Roster, trades}))
 			must(t, b.RetryLost(t.Context(), source{m.Roster, trades}))
 			for _, member := range []string{"", "bob"} {
-				p := days(time.October, 1, 2, 0)
+				p := days(time.October, 30, 0, 3)
 				p.Member = member
 				lines, summary := statement(t, b, p)
 				p.AsOf, p.AccountedFor = summary.AsOf, summary.Lost
