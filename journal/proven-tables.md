@@ -46,6 +46,7 @@ With 600,000 deals PostgreSQL stored 24,400 a second before and 19,800 after. Th
 | Stored | 20,500, 22,900 | 15,300 | 27,100, 27,800 |
 | The same, with their signatures checked | 17,200, 19,200 | 13,800 | 18,800, 21,100 |
 
-SQLite is unchanged, and ten million deals have not been timed since e4252846.
+SQLite spent a fifth of each commit on journals for single statements, which `INSERT OR FAIL` spares. With 600,000 deals it stored 78% as many a second as e4252846 before, and 91 and 92% after, so **it is still slower.**
+Ten million deals have not been timed since e4252846.
 
 Of 4,000 bits flipped in a SQLite file, one at a time, none gave a wrong answer (`-run Flipped -flips 4000`).

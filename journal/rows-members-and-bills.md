@@ -22,3 +22,4 @@ Each was tried, or read where it says so, after 17d051ca. All verdicts are a mod
 | The rest of 208: padding stretches a stream past nine minutes | Not reproduced | In simulated time, two gateways of three added 2 MB to each part, at 64 kbit/s. `Find` over 1,024 trades took 20 to 23 s by frames, and 47 to 49 by Connect. The first report was of a settlement, and its program is lost. A liar can always send packets. |
 | The rest of 62: dribbling liars hold a reader that needs key shares | Only a read that cannot succeed | With 22 honest key shares, 21 liars caused no slow query. With 21 they caused 22, before the same failure. Ex-dealers alone were not tried. |
 | The rest of 131: a block from mid-epoch ends a command's walk | Not reproduced | In simulated time, 150 epochs behind, one node of four gave such a tip after 0, 1 or 2.95 s. Each survey reached the present. |
+| `--lost N` is only a count, so N recovered trades can hide N new write-offs | Not tried | By reading it is so, for a caller that keeps an old `--lost`. |
