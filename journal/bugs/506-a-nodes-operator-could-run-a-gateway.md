@@ -8,7 +8,7 @@
 
 **Cause.** Only a sentence of the guide said not to.
 
-**Fix.** `genesis assemble` and `propose admit-gateway` refuse it. Ledgers that have such a gateway go on. One firm under two operators' keys cannot be seen, and is for the authority to judge.
+**Fix.** `genesis assemble` refuses it, and so does every proposal that takes a descriptor. The first fix left out those that add nodes, as a tester showed. Ledgers that have such a gateway go on. One firm under two operators' keys cannot be seen, and is for the authority to judge.
 
 **Cost.** A script that made both in one folder needs a second one.
 

@@ -7,7 +7,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
-// CheckRoles refuses the gateways of an operator that has a node, in its descriptor or in the pools.
+// CheckRoles refuses an operator that lists a gateway and has a node, in its descriptor or in the pools.
 // It is for new listings only, so that ledgers which have such a gateway go on.
 func (d *Descriptor) CheckRoles(pools [][]committee.Node) error {
 	runs := func(role Role) bool {
@@ -16,7 +16,7 @@ func (d *Descriptor) CheckRoles(pools [][]committee.Node) error {
 	owns := func(n committee.Node) bool { return n.OperatorKey == d.Key }
 	if runs(Gateway) && (runs(Node) || slices.ContainsFunc(slices.Concat(pools...), owns)) {
 		return code.BadConfig.Errorf("gateway: %s runs nodes too, and a gateway sees who trades, which no node's operator may learn; "+
-			"have an operator without nodes run it", committee.Printable(d.Operator))
+			"give the gateway and the nodes different operators", committee.Printable(d.Operator))
 	}
 	return nil
 }
