@@ -14,4 +14,4 @@
 
 **A second check.** The first ends after 6 s, passes on silence, and looks at the last step only. So `sealed anchor` and `propose anchor` now also need nodes of f + 1 pools of genesis to name the last committee, and otherwise end `unconfirmed` (`TestNeitherSilenceNorOneLiarWitnessesACommittee`).
 
-**What remains.** Those nodes prove no key, since only the ledger says what their keys now are. So a thief who can answer at their addresses still passes, and so does one whose node is given as `--seed`. A roster's pin has only the first check, so that silence holds up no removal of a member. A fooled command fails and must be run again.
+**What remains.** Those nodes prove no key, since only the ledger says what their keys now are. So a thief who can answer at their addresses still passes, and so does one who silences them and whose node is given as `--seed`. A roster's pin has only the first check, so that silence holds up no removal of a member. A fooled command fails and must be run again.

@@ -13,32 +13,43 @@ import (
 )
 
 // Witness is for a committee that is about to be trusted for good. Old keys can forge any number of steps of a walk, so
-// nodes of more pools of genesis than can lie must name it too. A seed stands in for them, since they may all be gone.
+// nodes of more pools of genesis than can lie must name it too. They may all be gone,
+// so a seed stands in for them, unless as many name another.
 func (o *Observer) Witness(ctx context.Context, epoch uint64, committee digest.Hash) error {
 	var listed []remote.Node
 	for _, node := range slices.Concat(o.Genesis.Pools...) {
 		listed = append(listed, remote.At(o.links, node))
 	}
-	var pools quorum.Seats
+	var pools, against quorum.Seats
+	var seeded bool
+	if len(o.seeds) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*askTimeout)
+		defer cancel()
+	}
 	wanted := o.Genesis.Size().Threshold()
 	search := follow.Search{Sources: append(remote.Seeds(o.links, o.seeds), follow.Shuffled(listed)...), Width: wanted, Hedge: retryPause}
-	err := follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) (*ledger.Lineage, error) {
+	_ = follow.Ask(ctx, search, func(ctx context.Context, from remote.Node) (*ledger.Lineage, error) {
 		ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
 		defer cancel()
 		return from.Lineage(ctx, ledger.Stretch{From: epoch - 1, To: epoch})
 	}, func(from remote.Node, named *ledger.Lineage, err error) (useful, enough bool) {
-		if err != nil || !slices.Equal(*named, ledger.Lineage{committee}) {
+		if err != nil {
 			return false, false
 		}
-		_, seat, inGenesis := o.Genesis.Node(from.Addr.Key)
-		if !inGenesis {
-			return true, true
+		agrees := slices.Equal(*named, ledger.Lineage{committee})
+		switch _, seat, inGenesis := o.Genesis.Node(from.Addr.Key); {
+		case !inGenesis:
+			seeded = seeded || agrees
+		case agrees:
+			useful = !pools.Has(seat)
+			pools.Add(seat)
+		default:
+			against.Add(seat)
 		}
-		useful = !pools.Has(seat)
-		pools.Add(seat)
 		return useful, pools.Len() >= wanted
 	})
-	if err != nil {
+	if pools.Len() < wanted && (!seeded || against.Len() >= wanted) {
 		return code.Unconfirmed.Errorf("nodes of only %d of the %d needed pools of genesis name the committee of epoch %d; "+
 			"try again, or if they have moved, give the --seed of a node that you trust", pools.Len(), wanted, epoch)
 	}
