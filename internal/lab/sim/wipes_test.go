@@ -171,11 +171,12 @@ func TestWipedDealersReturnWithTheirColumns(t *testing.T) {
 }
 
 // In each epoch two dealers of seven fail. One loses its history and keeps its keys, and the other
-// loses its keys, for which it asks for a renewal. The trade is over 100 blocks old.
+// loses its keys, for which it asks for a renewal, or the authority calls a round. The trade is over 100 blocks old.
 func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T) {
 	t.Parallel()
-	for name, slow := range map[string]bool{"control with prompt repairs": false, "slow repairs": true} {
+	for name, c := range map[string]struct{ slow, unaided bool }{"control with prompt repairs": {}, "slow repairs": {slow: true}, "unaided": {true, true}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			withSlowRepairs(t, 7, func(r *handoverRig, held *atomic.Bool) {
 				must(r.t, r.save(time.Minute))
 				for r.furthest().Status().Height < r.trades[0].receipt.Height+100 {
@@ -188,11 +189,17 @@ func TestDealersThatKeepTheirKeysAndLoseTheirHistoryLoseNoOldTrade(t *testing.T)
 					asker.Crash()
 					must(r.t, disk.Shred(asker.image.files, keyring.TwinPath(r.KeyPath(asker.Process), epoch)))
 					r.restartWithout(asker, "secrets-*")
-					r.awaitReturn(epoch+1, held, handover.RenewalMs*time.Millisecond+150*time.Second)
+					limit := 150 * time.Second
+					if c.unaided {
+						limit += handover.RenewalMs * time.Millisecond
+					} else {
+						r.callRound()
+					}
+					r.awaitReturn(epoch+1, held, limit)
 				}
 				renew()
 				for _, p := range r.Nodes()[:5] {
-					held.Store(slow)
+					held.Store(c.slow)
 					epoch := asker.Status().Epoch
 					r.restartWithout(p, node.HistoryDir)
 					r.within(time.Minute, func() bool { return r.allWork(epoch) })
