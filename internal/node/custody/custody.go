@@ -119,6 +119,7 @@ type Keeper struct {
 	seated       uint64                   // one more than the epoch that the host was last told of
 	beneath      map[uint64]*offerBeneath // by epoch; empty unless the Keeper is volatile
 	rekeyBeneath *rekeyBeneath            // nil unless it is volatile
+	unsaved      bool                     // keyFile waits for its volume, and so does any rekey in it
 	alarm        alarm
 	stagger      stagger
 	fanOut       fanOut
@@ -383,6 +384,9 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 		if err := k.saveKeyFile(out.KeyFile); err != nil {
 			return err
 		}
+		if out.KeyFile != nil && k.unsaved {
+			return code.BadConfig.Errorf("key: the volume of %s is not mounted; mount it, and start again", k.Key)
+		}
 	}
 	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
 		k.seated = epoch + 1
@@ -420,6 +424,9 @@ func (k *Keeper) saveKeyFile(content []byte) error {
 	}
 	clear(k.keyFile)
 	k.keyFile = content
+	if k.unsaved = k.keysAreAway(); k.unsaved {
+		return nil // mend writes it once the volume is back
+	}
 	return keyring.SaveKeyFile(k.KeyFS, k.Key, content)
 }
 
@@ -430,7 +437,8 @@ func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.
 // mend writes again from memory any file that is damaged or missing.
 func (k *Keeper) mend() error {
 	mended, err := k.ring.Mend()
-	if err == nil && !k.keyFileIsWhole() {
+	if err == nil && !k.keysAreAway() && !k.keyFileIsWhole() {
+		k.unsaved = false
 		mended, err = append(mended, k.Key), keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile)
 	}
 	if err == nil && k.spare != nil && disk.Verify(k.FS, k.sparePath()) != nil {

@@ -98,7 +98,7 @@ func (k *Keeper) probeKeyFolder() error {
 // keyFileIsWhole reports whether the key file needs no mending. While the node is locked
 // out its key is of no use, and the file is the operator's to deal with.
 func (k *Keeper) keyFileIsWhole() bool {
-	if k.keyFile == nil || k.participant.WantsReset() || k.ring.Away != nil && k.ring.Away(keyring.KeySide) {
+	if k.keyFile == nil || k.participant.WantsReset() {
 		return true
 	}
 	found, whole, err := keyring.ReadKeyFile(k.KeyFS, k.Key)

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -44,6 +45,16 @@ func (k *Keeper) watchMounts() {
 		}
 	}
 	k.ring.Away = func(side int) bool { return unmounted(mounts[side]) }
+}
+
+// keysAreAway reports whether the key's folder is a bare mount point. An operator who puts a key or a reset there means it to be used.
+func (k *Keeper) keysAreAway() bool {
+	if k.ring.Away == nil || !k.ring.Away(keyring.KeySide) {
+		return false
+	}
+	_, noKey := k.KeyFS.Stat(k.Key)
+	_, noReset := k.KeyFS.Stat(k.Key + keyring.ResetSuffix)
+	return noKey != nil && noReset != nil
 }
 
 // mountOf returns the mount point of a folder's volume, or "" if that is the root's.

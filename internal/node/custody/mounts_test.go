@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"os"
@@ -8,7 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/protocol/ratchet"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
@@ -51,5 +55,34 @@ func TestAFoldersMountPointIsFound(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	if err := os.Symlink("/dev", link); err != nil || mountOf(link) != "/dev" || mountOf("/") != "" {
 		t.Errorf("it finds %q and %q (%v)", mountOf(link), mountOf("/"), err)
+	}
+}
+
+func TestAKeyVolumeThatComesBackIsBroughtUpToDate(t *testing.T) {
+	top := t.TempDir()
+	keys, elsewhere := filepath.Join(top, "keys"), filepath.Join(top, "elsewhere")
+	s, file, away, sent := ledgertest.New(t, 4).State, ratchet.First(sign.NewKey()), false, false
+	host := bystander{posted: func() { sent = true }}
+	k := newKeeper(Config{
+		ID: s.Committee.Seats[0].Key, Network: host, Log: slog.New(slog.DiscardHandler),
+		Files: Files{FS: disk.OS, Dir: t.TempDir(), KeyFS: disk.OS, Key: filepath.Join(keys, "key")},
+	})
+	k.participant, _ = handover.NewParticipant(handover.Rules{}, file, nil, rand.Reader)
+	k.ring.Away = func(side int) bool { return away && side == keyring.KeySide }
+	secretsOf := func(epoch uint64) []byte {
+		return (&handover.Saved{Secrets: []*handover.Secrets{{Epoch: epoch}}}).Marshal()
+	}
+	err := errors.Join(os.Mkdir(keys, 0o700), k.ring.Save(secretsOf(4)), os.Rename(keys, elsewhere), os.Mkdir(keys, 0o700))
+
+	away = true
+	err = errors.Join(err, k.act(host, s, handover.Output{Save: secretsOf(5), KeyFile: file.Marshal(), Rekey: []byte("note"), RekeyTo: 1}), k.ring.Retire(5))
+	if err := errors.Join(err, k.mend(), os.Remove(keys), os.Rename(elsewhere, keys)); err != nil || sent {
+		t.Fatalf("the mount point must stay empty (%v), and the rekey unsent (%v)", err, sent)
+	}
+
+	away = false
+	err = errors.Join(k.mend(), k.act(host, s, handover.Output{Rekey: []byte("note"), RekeyTo: 1}), disk.Verify(disk.OS, keyring.TwinPath(k.Key, 5)))
+	if left := readableIn(disk.OS, k.Dir, k.Key); err != nil || !sent || !k.keyFileIsWhole() || len(left) != 1 {
+		t.Errorf("it has the secrets of %v; the rekey was sent: %v; %v", left, sent, err)
 	}
 }

@@ -34,7 +34,7 @@ func (k *Keeper) send(host Host, s *ledger.State, out handover.Output) {
 	for _, note := range out.Notes {
 		k.post(host, s.Committee, note, k.fanOut.recipients(s, k.ID, note))
 	}
-	if out.Rekey != nil {
+	if out.Rekey != nil && !k.unsaved {
 		if out.RekeyTo == s.Committee.Size().All() {
 			out.RekeyTo = k.fanOut.recipients(s, k.ID, out.Rekey)
 		}

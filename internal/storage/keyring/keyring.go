@@ -230,6 +230,9 @@ func (r *Ring) Mend() (mended []string, err error) {
 	for _, epoch := range epochs {
 		err = errors.Join(err, r.dropFormerTwin(epoch))
 	}
+	if r.Away != nil { // a volume may have come back
+		err = errors.Join(err, r.remove(r.memory.retired()))
+	}
 	return mended, err
 }
 
@@ -316,6 +319,9 @@ func (r *Ring) write(epoch uint64) error {
 	files := r.writable(epoch)
 	if len(files) == 0 {
 		return code.BadConfig.Errorf("neither the volume of %s nor that of %s is mounted; mount them, and start again", r.place.Dir, r.place.KeyFile)
+	}
+	for _, f := range r.place.pairOf(epoch) {
+		r.stale[f.path] = !slices.ContainsFunc(files, func(other file) bool { return other.path == f.path })
 	}
 	var writes errgroup.Group
 	for _, f := range files {

@@ -65,7 +65,15 @@ func (m *memory) retire(first uint64) {
 	m.mu.Lock()
 	m.first = max(m.first, first)
 	m.mu.Unlock()
-	m.erase(func(epoch uint64) bool { return epoch < first })
+	m.erase(m.retired())
+}
+
+// retired returns what tells the epochs that have retired so far.
+func (m *memory) retired() func(epoch uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first := m.first
+	return func(epoch uint64) bool { return epoch < first }
 }
 
 func (m *memory) erase(doomed func(epoch uint64) bool) {
