@@ -46,11 +46,12 @@ Members that give up after 10 s saved no trade of 60 KB on either build, and now
 | 8 s | 20,015 | Not within 100 s |
 | 20 s | 20,389, some 5 s before the end | Not within 80 s |
 | 20 s | 18,236, likewise | Not within 79 s |
+| 20 s | All | 73 s |
 
-The machine's load was about 160 in the last runs, and the loop devices work on its other cores. So the rows do not compare the bounds.
+The machine's load was about 160 after the fourth run, and 77 before the fifth, and the loop devices work on its other cores. So the rows do not compare the bounds. Only the second ran all its checks to the end.
 
 **What is left.**
 
 - A block takes three syncs in a row, and a handover a dozen blocks. There were up to 20 s between two.
-- Trades then outlast the SDK's 15 s. One run had 30,290 such setbacks, and the two last left 1.3 GB on the disk where an open window that saved all left 0.9. We suppose that repeats at the other gateway make the difference. Longer attempts are the next thing to try.
+- Trades then outlast the SDK's 15 s. One run had 30,290 such setbacks, and the next two left 1.3 GB on the disk where an open window that saved all left 0.9. We suppose that repeats at the other gateway make the difference. Longer attempts are the next thing to try.
 - Strangers get `unconfirmed`, where the lab's P8 wants `not_authorized`. By reading, a dealer that has locked refuses nobody until it has that block, and waits only a moment for it. Nothing is disclosed.
