@@ -21,7 +21,7 @@ After that, 60 trials of 236 and 40 of 299 passed, with eight symptoms of 207. S
 | Promise | Was | Is |
 |---|---|---|
 | P19 | 10 s past the deadline | Half a second in which the check had processors to spare |
-| B16 | One block short | The last block that had a receipt |
+| B16 | One block short | The last block that had a receipt. After a blackout one block short stays right, by reading: that block may survive only in the dealers' locks |
 | P44 | Any failure of `status` | Exit 1, and "unknown" |
 | P49 | One trade in 10 s | 80% of what the same crawling cluster saved with ten trades in flight for each member |
 | P56 | One save in 30 s | 99% of each 10 s within 2 s, until every node is ready again |
@@ -52,7 +52,7 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 |---|---|
 | P32: two liars hold a member | Fixed: 237, 253 and 441 to 443 |
 | P18 and P42 after full disks; 235's test was skipped | Fixed: 234 and 235, whose test always runs |
-| P29: a reset needed `call-round`, which four tests supplied | Fixed as 374, and three tests are restored. The fourth again waits out 15 minutes, as a dealer that has lost its secrets still must |
+| P29: a reset needed `call-round`, which four tests supplied | Fixed as 374, and three tests are restored. The fourth also has a case that waits out 15 minutes, as a dealer that has lost its secrets still must |
 | A test slept through a gateway's 15 minutes | Fixed as 500, and the sleep is gone |
 | Votes were not relayed, and three scenarios had no heir | Ported, and fixed in part: 470 |
 | Honest turns at 64 seats, lockers' waits, liars that come and go | Restored. What fails is an expected failure of 202 |
