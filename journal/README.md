@@ -86,9 +86,10 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [closed-periods](closed-periods.md) | How a closed month is repeated when lost trades return. |
 | [urgent-renewals](urgent-renewals.md) | Which renewals need not wait, and why members never see version 3. |
+| [a-dealer-that-returns](a-dealer-that-returns.md) | Why a wiped dealer must still abstain. |
 | [absent-nodes](absent-nodes.md) | What is kept for nodes that are away. |
 | [slow-disks](slow-disks.md), [relaying](relaying.md) | How saving goes on beside disks that stall, and links that are missing. |
-| [rows-holdings](rows-holdings.md), [rows-members-and-bills](rows-members-and-bills.md), [rows-secrets](rows-secrets.md) | Verdicts on suspected faults. |
+| [rows-holdings](rows-holdings.md), [rows-members-and-bills](rows-members-and-bills.md), [rows-ordering](rows-ordering.md), [rows-references](rows-references.md), [rows-secrets](rows-secrets.md) | Verdicts on suspected faults. |
 | [unsteady-tests](unsteady-tests.md) | Why five tests failed now and then. |
 | [refused-work](refused-work.md) | What was kept of the work that those failures held back. |
 | [memory](memory.md) | Limits that counted bytes on the wire, while a process kept what it had decoded. |
