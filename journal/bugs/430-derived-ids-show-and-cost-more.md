@@ -8,7 +8,7 @@
 
 **Cause.** These are the price of [derived IDs](../derived-ids.md#what-it-costs).
 
-**Fix.** Former keys are looked up for a week only. A dealer's reads of its index overlap.
+**Fix.** Former keys are looked up for a week only. Overlapping a dealer's reads of its index was tried and undone: with 10 million IDs it took 11.3 µs against 12.7, for 26 µs of CPU against 15.
 
 **Left.** A second outbox cannot be told from one that replaces a lost one, and a salt for each folder would double that one's retries. No workload saves through outboxes, so their rate on a long ledger is not measured.
 

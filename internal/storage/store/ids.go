@@ -12,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater.example/sealed/internal/crypto/share"
 )
 
@@ -50,8 +48,6 @@ const (
 	// probeGroup is how many IDs have their slots loaded in one tight loop before they are probed.
 	// A bucket's slots outgrow a core's cache, and the misses then overlap.
 	probeGroup = 64
-	// Up to maxReaders goroutines look in the index at once, each for at least leastPerReader IDs.
-	maxReaders, leastPerReader = 16, 16
 )
 
 // A tail is what follows the birth in an ID.
@@ -188,30 +184,16 @@ func (x *ids) expected(birth uint32) int {
 func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
 	// Memory comes first: a bucket leaves it only once the index has its IDs.
 	unsure, err := x.findInMemory(ids, found)
-	if err != nil || len(unsure) == 0 {
+	if err != nil {
 		return err
 	}
-	// Every undated ID is looked for in the index, whose reads may each wait for the disk. So they overlap.
-	positions := make([]uint64, len(unsure))
-	var readers errgroup.Group
-	for first, each := 0, max(leastPerReader, len(unsure)/maxReaders+1); first < len(unsure); first += each {
-		readers.Go(func() error {
-			for n := first; n < min(first+each, len(unsure)); n++ {
-				value, err := x.index.get(append(trades.start(), ids[unsure[n]][:]...))
-				if err != nil && !errors.Is(err, ErrNotFound) {
-					return err
-				}
-				positions[n], _ = binary.Uvarint(value)
-			}
-			return nil
-		})
-	}
-	if err := readers.Wait(); err != nil {
-		return err
-	}
-	for n, position := range positions {
-		if position != 0 {
-			found(unsure[n], position)
+	for _, i := range unsure {
+		value, err := x.index.get(append(trades.start(), ids[i][:]...))
+		if err == nil {
+			position, _ := binary.Uvarint(value)
+			found(i, position)
+		} else if !errors.Is(err, ErrNotFound) {
+			return err
 		}
 	}
 	return nil
