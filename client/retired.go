@@ -57,6 +57,9 @@ func (n *rosterNews) refresh(ctx context.Context, g *gateway, began time.Time, p
 		if !taken {
 			defer end()
 			defer n.asking.CompareAndDelete(g, turn)
+			if n.since(began.Add(-patience)) { // the last turn ended just before this one
+				return nil
+			}
 			return ask()
 		}
 		end()
