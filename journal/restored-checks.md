@@ -38,13 +38,14 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 
 `pause_ms` ran from the closing block to the next, so it gave 288 ms beside 8.7 s with no block in keying. It is now the longest wait for any block from the draw on.
 
-## Three more tests that failed now and then
+## Four more tests that failed now and then
 
 | Test | Made to fail | Cause | After |
 |---|---|---|---|
 | `TestHundredsOfStrangersKeepOutNoRekeyOrReset` | 1 of 7, raced, eight at once on two cores; 0 of 50 with four on four | The test's. It dialled the links that must stay beside its 300 attackers, and counted a handshake that timed out as a displaced link. **We had guessed a retired key** | 24 of 24, raced, eight at once on four cores |
 | `TestVotersDoNotServeAGrantThatMayBeRevoked` | 10 of 125 on busy cores | The test's. An idle proposer may seal empty blocks before the turn reaches a dealer that has the decree. The test hid the first block, and kept an old folder from fetching the others | 61 of 61 |
 | `TestTypeScriptInABrowser` | Once in CI, and not made to repeat | The test's. It freed a port that the system had chosen, which was taken before its gateway listened | It reserves one outside that range |
+| `TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown` | 4 of 1,600 on busy cores | The system's. A call took its turn to ask just after another had brought the answer | 1,200 of 1,200 |
 
 ## The other rows
 
