@@ -42,3 +42,12 @@ Dealers took 1% more. **This load uses no outbox,** so it leaves out [derived ID
 | `cpu` | 54, 56, 36%; 38, 43, 45 | 46, 52, 35%; 80, 79, 64 |
 
 The third pair lost 182 and 473 core-seconds to the host. **The calls show a regression:** since the fix of [317](bugs/317-save-encrypts-to-a-retired-key.md), each retry of a slow `Save` proved the tip again, with no budget. A save now proves it at most once.
+
+After that fix, with two scenes at once:
+
+| Scene | e4252846 | c2340f8d |
+|---|---|---|
+| `twice` | 93, 98, 93%; 39, 40, 39 | 96, 92, 96%; 39, 38, 39 |
+| `fivefold` | 83, 89, 89%; 52, 51, 52 | 86, 91, 92%; 51, 51, 51 |
+
+In `fivefold` members still open 17% more connections, which is not traced.
