@@ -51,3 +51,5 @@ After that fix, with two scenes at once:
 | `fivefold` | 83, 89, 89%; 52, 51, 52 | 86, 91, 92%; 51, 51, 51 |
 
 In `fivefold` members still open 17% more connections, which is not traced.
+
+**The whole of `make test-collapse` still fails two scenes of twelve** at c2340f8d, with four at once on another machine: `cpu` at 62%, and `fivefold` at 77%. An earlier run there gave 75 and 78%. e4252846 was not run there, so whether `fivefold` has become worse is open.
