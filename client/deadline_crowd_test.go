@@ -61,9 +61,9 @@ func TestACallKeepsItsDeadlineBehindACrowdThatHasTime(t *testing.T) {
 		}
 	}
 	slices.Sort(late[:])
-	median, worst := late[len(late)/2], late[len(late)-1]
-	t.Logf("the last save was %v late, at worst %v, and %d splits take %v", median, worst, allowedSplits, allowed)
-	if median > allowed || worst > 3*allowed {
+	second, worst := late[len(late)-2], late[len(late)-1]
+	t.Logf("the last saves of the two worst crowds were %v and %v late, and %d splits take %v", second, worst, allowedSplits, allowed)
+	if second > allowed || worst > 3*allowed {
 		t.Errorf("it waited behind the crowds, for %v", late)
 	}
 }

@@ -48,7 +48,7 @@ In CI, `siege` now has the disk and the cores to itself, in a stage of its own. 
 
 ## A second opinion
 
-A model that made none of these changes found three of them as strict as before. It objected to two, and **both objections stand.**
+A model that made none of these changes found three of them as strict as before. It objected to two.
 
 - `siege` no longer meets another cluster's syncs, although the system is not cured. So the failing case is now `make test-stalling-disk`, with every check, which saved 19,357 at 564adfdb. CI does not run it. Its P8 failure is not traced.
-- The deadline's test lets four crowds of nine be 300 splits late, which was 550 to 840 ms, where its ancestor allowed one crowd 250 ms.
+- The deadline's test let four crowds of nine be 300 splits late, which was 550 to 840 ms, where its ancestor allowed one crowd 250 ms. Now eight of nine must be within 100. In 20 raced runs on busy cores the worst of 180 crowds came to 60.
