@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // This file connects custody's Sentry to the node.
@@ -55,5 +56,6 @@ func (fo *follower) heedSentry() {
 		}
 		return fo.sources.latestDealers(v)
 	}
-	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, Hung: fo.writes.hung, Succeeded: fo.rotation.succeed})
+	state := func() *ledger.State { return fo.now().State }
+	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, State: state, Hung: fo.writes.hung, Succeeded: fo.rotation.succeed})
 }

@@ -126,6 +126,7 @@ func (n honestNetwork) Call(_ context.Context, _ peer.Addr, m peer.Method, reque
 
 func TestANodeThatHangsAfterItsOfferLosesThoseKeysWithTheirEpoch(t *testing.T) {
 	l := ledgertest.New(t, 4)
+	seen := l.State
 	l.Handover()
 	offered := &handover.Secrets{Epoch: 2, Attempt: 2, Signing: l.Keys(0).Signing.Seed()}
 	saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: l.State.Committee.Seats[0].Key, Secrets: []*handover.Secrets{offered}}
@@ -142,7 +143,7 @@ func TestANodeThatHangsAfterItsOfferLosesThoseKeysWithTheirEpoch(t *testing.T) {
 		}, nil)
 		hangs := time.Now().Add(5 * time.Second)
 		hung := func() bool { return time.Now().After(hangs) }
-		s.ward.Store(&Ward{Hung: hung, Succeeded: func(uint64) {}, Lagging: func() []committee.Node {
+		s.ward.Store(&Ward{Hung: hung, State: func() *ledger.State { return seen }, Succeeded: func(uint64) {}, Lagging: func() []committee.Node {
 			if hung() {
 				return l.State.Committee.Nodes()
 			}

@@ -53,6 +53,7 @@ func (h holding) madeBeside(c *committee.Certificate) bool {
 type inquiry struct {
 	holding
 	sentry *Sentry
+	ward   *Ward // nil while the node starts
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  errgroup.Group
@@ -61,8 +62,7 @@ type inquiry struct {
 	proven sync.Once
 
 	returning bool     // the node has not caught up since its start
-	witnesses sync.Map // the addresses that have proven a committee beyond the next
-	witnessed atomic.Int64
+	witnesses sync.Map // by address: true if it has proven a committee beyond the next, and false if it knows of none
 
 	voiding sync.Mutex
 	polls   *rate.Limiter
@@ -70,8 +70,13 @@ type inquiry struct {
 	next    atomic.Pointer[ledger.ProvenCommittee] // nil until it is proven
 }
 
-func (s *Sentry) inquire(ctx context.Context, h holding, returning bool) *inquiry {
-	q := &inquiry{holding: h, sentry: s, returning: returning, walker: ledger.NewVerifier(s.c.Genesis)}
+func (s *Sentry) inquire(ctx context.Context, h holding, w *Ward, returning bool) *inquiry {
+	q := &inquiry{holding: h, sentry: s, ward: w, returning: returning, walker: ledger.NewVerifier(s.c.Genesis)}
+	if w != nil { // a walk from genesis would believe the keys of any past committee, or of a past authority
+		seen := w.State()
+		q.walker.PinTo(new(seen.Committee.Summary()))
+		q.walker.Heed(seen.Succession)
+	}
 	q.ctx, q.cancel = context.WithCancel(ctx)
 	q.polls = rate.NewLimiter(rate.Every(pollEvery), 1)
 	q.calls.SetLimit(maxAsked)
@@ -128,12 +133,16 @@ func (q *inquiry) ask(from remote.Node) error {
 	g, next := q.sentry.c.Genesis, q.next.Load()
 	offered := q.offer != bid{}
 	status, err := from.Status(ctx, remote.StatusRequest{Brief: true, Progress: offered})
-	if err == nil && offered && status.TipEpoch <= q.epoch && q.voids(ctx, from, status) {
+	if err != nil {
+		return err
+	}
+	if status.Epoch <= q.epoch+1 {
+		q.witnesses.Store(from.Addr.Address, false)
+	}
+	if offered && status.TipEpoch <= q.epoch && q.voids(ctx, from, status) {
 		q.sentry.void(q.offer)
 	}
 	switch {
-	case err != nil:
-		return err
 	case status.TipEpoch <= q.epoch:
 		return code.Unavailable.Errorf("%s has no block of a later epoch", from.Name)
 	case q.returning && status.Epoch > q.epoch+1 && q.longOver(ctx, from):
@@ -144,7 +153,12 @@ func (q *inquiry) ask(from remote.Node) error {
 		if q.hasShare() {
 			verifier = ledger.NewHintVerifier(g)
 		}
-		if next, err = follow.Learn(ctx, from, verifier, q.epoch+1); err != nil {
+		next, err = follow.Learn(ctx, from, verifier, q.epoch+1)
+		// A walk that has passed that committee has checked its last seal, and takes any other on the word of the chain key.
+		if !q.hasShare() && q.walker.Pin().Epoch > q.epoch+1 {
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 		if q.hasShare() && (next.Proof.Handover == nil || !q.madeBeside(&next.Proof.Handover.Outgoing)) {
@@ -160,17 +174,22 @@ func (q *inquiry) ask(from remote.Node) error {
 	return closed.Check(first)
 }
 
-// longOver needs no old block, which may be in archives that are away. It reports whether a threshold of nodes have now
-// proven a committee beyond the next. That rests on the chain key alone, so its thief must also answer as that many nodes.
+// longOver needs no old block, which may be in archives that are away. It reports whether a threshold of nodes, and most of
+// those that have answered, have now proven a committee beyond the next. That rests on the chain key alone, so its
+// thief must also outnumber the honest nodes that are in reach.
 func (q *inquiry) longOver(ctx context.Context, from remote.Node) bool {
 	g := q.sentry.c.Genesis
-	if _, heard := q.witnesses.Load(from.Addr.Address); heard {
+	if proved, _ := q.witnesses.Load(from.Addr.Address); proved == true {
 		return false
 	}
 	latest, err := follow.Latest(ctx, from, ledger.NewHintVerifier(g))
 	if err != nil || latest.Epoch <= q.epoch+1 {
 		return false
 	}
-	_, heard := q.witnesses.LoadOrStore(from.Addr.Address, true)
-	return !heard && q.witnessed.Add(1) >= int64(g.Size().Threshold())
+	q.witnesses.Store(from.Addr.Address, true)
+	count := make(map[any]int)
+	for _, proved := range q.witnesses.Range {
+		count[proved]++
+	}
+	return count[true] >= g.Size().Threshold() && count[true] > count[false]
 }

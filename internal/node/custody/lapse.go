@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // A bid is what is public of the keys that a node has made for an attempt, and has not seen seated.
@@ -42,16 +43,16 @@ func (q *inquiry) voids(ctx context.Context, from remote.Node, claim *remote.Sta
 	}
 	defer q.voiding.Unlock()
 	o := q.offer
-	// Once the walker has that committee, it would take an earlier one on the word of the chain key.
+	// The walker takes a committee from before its pin on the word of the chain key, and a liar's page can move the pin past any goal.
 	if _, unknown := q.walker.Committee(o.epoch); unknown == nil || claim.Epoch >= o.epoch {
 		seated, err := follow.Learn(ctx, from, q.walker, o.epoch)
-		return err == nil && seated.Seats[o.seat].Signing != o.signing
+		return err == nil && q.walked(seated) && seated.Seats[o.seat].Signing != o.signing
 	}
 	if !o.lapsedBy(claim) {
 		return false
 	}
 	sitting, err := follow.Learn(ctx, from, q.walker, o.epoch-1)
-	if err != nil || !q.polls.Allow() {
+	if err != nil || !q.walked(sitting) || !q.polls.Allow() {
 		return false
 	}
 	dealers, agreed := remote.Dealers(q.sentry.c.Network, sitting.Committee), 0
@@ -65,6 +66,9 @@ func (q *inquiry) voids(ctx context.Context, from remote.Node, claim *remote.Sta
 			return useful, agreed >= sitting.Size().Threshold()
 		}) == nil
 }
+
+// walked reports whether the walk by seals has ended at c.
+func (q *inquiry) walked(c *ledger.ProvenCommittee) bool { return c.Summary() == q.walker.Pin() }
 
 // void erases the keys of an offer that has failed.
 func (s *Sentry) void(o bid) {

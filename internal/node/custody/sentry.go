@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
@@ -45,6 +46,8 @@ type Sentry struct {
 type Ward struct {
 	// Lagging returns the latest dealers that the node knows of, or nil if it is near the ledger's tip.
 	Lagging func() []committee.Node
+	// State returns the ledger as far as the node has verified it.
+	State func() *ledger.State
 	// Hung reports whether a write has long been under way.
 	Hung func() bool
 	// Succeeded is told that the committee of an epoch has sealed a block.
@@ -78,7 +81,8 @@ func (s *Sentry) Run(ctx context.Context) {
 	for pause := firstLook; follow.Sleep(ctx, pause); {
 		var dealers []committee.Node
 		far := time.Since(level) >= longLag
-		if w := s.ward.Load(); w != nil {
+		w := s.ward.Load()
+		if w != nil {
 			if dealers = w.Lagging(); dealers == nil {
 				asking.end()
 				asking, caughtUp, level, pause = nil, true, time.Now(), firstLook
@@ -95,9 +99,9 @@ func (s *Sentry) Run(ctx context.Context) {
 		if !ok || !far && !held.hasShare() {
 			continue
 		}
-		if asking == nil || asking.holding != held {
+		if asking == nil || asking.holding != held || asking.ward != w {
 			asking.end()
-			asking = s.inquire(ctx, held, !caughtUp)
+			asking = s.inquire(ctx, held, w, !caughtUp)
 		}
 		asking.askOne(dealers)
 	}
