@@ -78,7 +78,9 @@ func (c *cluster) rebuilds(m *client.Member) {
 
 // One dealer alone sees a grant decided, and is lost. A quorum is left that lacks
 // the block, with no liar among them, but most of them voted for it.
-func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) {
+func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) { hideGrant(t, false) }
+
+func hideGrant(t *testing.T, restart bool) {
 	c := newCluster(t, 4, 4)
 	lucky := c.Nodes()[0]
 	arm, frozen := c.hideDecree(lucky)
@@ -92,11 +94,36 @@ func TestVotersDoNotDenyAGrantThatMayBeInForce(t *testing.T) {
 	arm(true)
 	c.decree(ledger.IssueGrant, key, lucky)
 	c.stop(lucky)
+	if restart {
+		c.stop(c.Nodes()[1:]...)
+		c.start(c.Nodes()[1:]...)
+		for _, p := range c.Nodes()[1:] {
+			c.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
+		}
+	}
 	if _, err := holder.ReadReceipt(c.ctx, c.saved[0].Receipt); !errors.Is(err, client.ErrUnconfirmed) {
 		t.Fatalf("with the grant in force: %v", err)
 	}
 	frozen.Store(1)
 	c.rebuilds(holder)
+}
+
+// As above, but the voters restart, and so know only that they locked on some block.
+func TestVotersDoNotDenyAGrantAfterARestart(t *testing.T) { hideGrant(t, true) }
+
+// On slow disks, most dealers are locked on some block that they have yet to store, whenever they are asked.
+func TestVotersDenyAStrangerWhileABlockOfTradesIsUndecided(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	lucky := c.Nodes()[0]
+	frozen := c.hideOutcome(lucky, func(h *ledger.Header) bool { return h.End() > 2 })
+	c.up().quiet().save(1)
+	c.whole(c.Nodes()...)
+	c.save(1)
+	c.stop(lucky)
+	stranger, _ := c.holder(devnet.MemberName(2))
+	if _, err := stranger.ReadReceipt(c.ctx, c.saved[0].Receipt); frozen.Load() == 0 || !errors.Is(err, client.ErrNotAuthorized) {
+		t.Fatalf("with block %d undecided: %v", frozen.Load(), err)
+	}
 }
 
 // A dealer that hears only from the faulty cannot tell whether the rest are down

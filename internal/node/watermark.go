@@ -127,11 +127,7 @@ var everyKey group.Encoded
 
 // precommitting notes the revocation, if any, in a block that the dealer is about to precommit.
 // The block may be sealed, and the revocation confirmed, with no further word to this dealer.
-func (rp *replica) precommitting(height uint64, body []byte) error {
-	var b ledger.Body
-	if err := wire.Unmarshal(body, &b); err != nil {
-		return err
-	}
+func (rp *replica) precommitting(height uint64, b *ledger.Body) error {
 	var revoked *group.Encoded
 	for _, note := range b.Notes {
 		switch d := note.Decree; {

@@ -73,6 +73,7 @@ type Engine struct {
 
 	tip      atomic.Pointer[Decided] // the latest from Advance, until the machine takes it
 	locked   atomic.Uint64
+	found    uint64 // locked, at the start
 	progress atomic.Pointer[ibft.Progress]
 
 	// Only the goroutine of run uses these.
@@ -122,6 +123,7 @@ func Start(cfg Config) (*Engine, error) {
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))
 	e.noteLock(record)
+	e.found = e.Locked()
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.running.Go(e.run)
 	e.running.Go(func() { e.keepSaving(record) })
@@ -213,6 +215,9 @@ func (e *Engine) ShowSeal(d Decided) {
 // Locked returns the last height at which this dealer may have committed a block,
 // before or since it started. Up to there, a seal may exist that it has not heard of.
 func (e *Engine) Locked() uint64 { return e.locked.Load() }
+
+// LockedBefore is Locked as of the engine's start. Every later lock has been shown to [App.Locking].
+func (e *Engine) LockedBefore() uint64 { return e.found }
 
 // Abstaining reports whether the dealer withholds its vote at the current height,
 // because it may have signed there what its record does not show.

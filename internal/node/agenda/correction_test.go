@@ -1,0 +1,86 @@
+package agenda
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+)
+
+// readingsOf returns the prompt answers of clocks that are so many seconds ahead.
+func readingsOf(now time.Time, seconds ...time.Duration) (readings []Reading) {
+	for _, ahead := range seconds {
+		readings = append(readings, Reading{Said: now.Add(ahead * time.Second), Asked: now, Heard: now})
+	}
+	return readings
+}
+
+// One of four dealers is dead, so no block is sealed that the one with the slow clock doubts.
+func TestASlowClockFollowsMostOfTheDealersThatAreLeft(t *testing.T) {
+	s, slow := ledgertest.New(t, 4).State, New(4)
+	now := time.UnixMilli(int64(s.Tip.TimeMs)).Add(-100 * time.Second)
+	slow.Saw(&s.Tip, now)
+	for _, quiet := range []time.Duration{time.Minute, time.Hour} {
+		now = now.Add(quiet)
+		slow.CompareClocks(readingsOf(now, 100, 100), now)
+		slow.CompareClocks(nil, now) // a partition changes nothing
+		right := uint64(now.Add(100 * time.Second).UnixMilli())
+		if err := slow.CheckDate(s, right, now); err != nil {
+			t.Error(err)
+		}
+		if dated := slow.Proposal(s, now).TimeMs; dated != right {
+			t.Errorf("after %v its block is dated %d ms back", quiet, right-dated)
+		}
+	}
+}
+
+func TestOnlyMostOfAQuorumMoveAClock(t *testing.T) {
+	const week = 7 * 24 * 3600
+	now := time.Unix(1e9, 0)
+	for _, c := range []struct {
+		others []time.Duration
+		want   time.Duration
+	}{
+		{[]time.Duration{100, 100, 100}, 0}, // no quorum
+		{[]time.Duration{900, 900, 0, 0}, 0},
+		{[]time.Duration{-900, -900, 0, 0}, 0},
+		{[]time.Duration{900, 900, 100, 0, 0}, 0}, // half are not most
+		{[]time.Duration{-900, -900, -100, 0, 0}, 0},
+		{[]time.Duration{900, 900, 100, 0}, 100},
+		{[]time.Duration{-900, -900, -100, 0}, -100},
+		{[]time.Duration{3, 3, 3, 3}, 0},
+		{[]time.Duration{week, week, week, 0}, 0},
+	} {
+		if got := New(7).CompareClocks(readingsOf(now, c.others...), now); got != c.want*time.Second {
+			t.Errorf("beside clocks that are %d s ahead, the correction is %v", c.others, got)
+		}
+	}
+}
+
+func TestLateAnswersMoveNoClock(t *testing.T) {
+	asked := time.Unix(1e9, 0)
+	heard := asked.Add(time.Minute) // this dealer was paused
+	for _, said := range []time.Time{asked, heard} {
+		late := Reading{Said: said, Asked: asked, Heard: heard}
+		if by := New(4).CompareClocks([]Reading{late, late, late}, heard.Add(time.Minute)); by != 0 {
+			t.Errorf("a right clock is moved by %v", by)
+		}
+	}
+}
+
+// The last block comes from the disk, or was proposed before the blackout and is sealed after it.
+func TestADateThatLeavesOutABlackoutIsDoubted(t *testing.T) {
+	s := ledgertest.New(t, 4).State
+	last := time.UnixMilli(int64(s.Tip.TimeMs))
+	restarted, cutOff := New(4), New(4)
+	if err := cutOff.CheckDate(s, s.Tip.TimeMs, last); err != nil {
+		t.Fatal(err)
+	}
+	for name, voter := range map[string]*Agenda{"restarted": restarted, "cut off": cutOff} {
+		now := last.Add(100 * time.Second)
+		voter.Saw(&s.Tip, now)
+		if voter.CheckDate(s, s.Tip.TimeMs, now) == nil {
+			t.Errorf("a voter that was %s takes a date 100 s back", name)
+		}
+	}
+}
