@@ -32,7 +32,11 @@ func (o *Outbox) Fate(reference string) (Fate, ID) {
 	complete := o.seemsComplete()
 	s, err := o.load(o.path(reference))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && s.expired() {
-		s, _, err = o.marked(reference)
+		if s, _, err = o.marked(reference); errors.Is(err, fs.ErrNotExist) {
+			if moved, _ := o.load(o.path(reference)); moved != nil && !moved.expired() { // from among the recovered, just now
+				s, err = moved, nil
+			}
+		}
 	}
 	switch {
 	case err == nil && s.Draft == nil:
@@ -88,6 +92,8 @@ func (o *Outbox) LearnFate(ctx context.Context, given Order) (Fate, error) {
 	}
 	if err != nil {
 		return InDoubt, o.unanswered(err)
+	} else if ord.ofSibling != nil {
+		return Saved, nil
 	}
 	o.respell(ord)
 	fate, _ := o.Fate(ord.Reference)

@@ -21,6 +21,8 @@ type Order struct {
 	Typed bool
 	// Caller tells apart those who may each bring this order. The trade's ID records whose it was.
 	Caller string
+	// Common says that the reference names one act in all of the member's outboxes, so that each may give the receipt of another.
+	Common bool
 }
 
 // An order is an Order, or a trade by address, during one call.
@@ -31,6 +33,8 @@ type order struct {
 
 	offline bool   // it can be drafted with no network, so the outbox is checked only before the draft is sent
 	end     uint64 // of the ledger when to was called, or zero
+
+	ofSibling *Trade // an equal trade that binds, if seek has found one that another outbox sent
 }
 
 func (o *Outbox) byName(ctx context.Context, given Order) *order {
@@ -65,7 +69,14 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 	}
 	for _, keys := range under {
 		t, err := o.savedBy(ctx, ord, keys)
-		if t != nil && err == nil {
+		switch {
+		case t == nil || err != nil:
+		case o.ofSibling(t) && !ord.Common:
+			var binds bool
+			if binds, err = m.bindsParties(ctx, t); binds && !o.freedBySibling(t.ID) {
+				ord.ofSibling = t
+			}
+		default:
 			found, err = true, o.keep(ctx, t)
 		}
 		if err != nil && code.Of(err) != code.UnknownID {

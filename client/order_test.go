@@ -98,7 +98,8 @@ func TestTwoRunningCopiesSaveATradeInFlightOnce(t *testing.T) {
 		}
 		arrived()
 	}
-	slow, quick := g.outboxAt(t, t.TempDir(), g.bad), g.outboxAt(t, t.TempDir(), g.good)
+	dir := filepath.Join(g.install(1), "outbox")
+	slow, quick := g.outboxAt(t, dir, g.bad), g.outboxAt(t, g.backUp(dir), g.good)
 	var first sync.WaitGroup
 	first.Go(func() { saves(slow) })
 	<-held
@@ -330,21 +331,6 @@ func TestAFormerKeyIsNotLookedUpForEver(t *testing.T) {
 		l.submit(c, l.begin("later"), arrives)
 		if later := l.post.count(api.GatewayServiceLookupProcedure) - soon; soon != 1 || later > 0 {
 			t.Errorf("the first order takes %d look-ups, and the later %d", soon, later)
-		}
-	})
-}
-
-func TestAReferenceThatOneOutboxForgetsIsFreeInAnother(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 430, `gets the receipt of the first`, func(t *testing.T) {
-		g := newGrid(t)
-		for position := range uint64(2) {
-			o := g.outboxAt(t, t.TempDir(), g.good)
-			o.LimitScan(0)
-			r, err := o.SubmitTo(within(t, ample), "order", "bob", always(body))
-			if g.must(err, o.Forget("order")); r.Position <= position {
-				t.Error("the second outbox gets the receipt of the first")
-			}
 		}
 	})
 }

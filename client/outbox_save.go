@@ -25,6 +25,13 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 	if err != nil {
 		return nil, err
 	}
+	if s.Draft != nil {
+		if err := o.checkOwn(ctx, path, s, receipt); IsFinal(err) {
+			return receipt, err
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	if s.Draft != nil && receipt.verified.Commitment.Readers != s.Draft.Readers {
 		return nil, o.yieldToSaved(ctx, path, s, receipt)
 	}
@@ -73,7 +80,7 @@ func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Add
 	if !s.fresh && m.ledger.followsRoster() {
 		receipt, err := m.learnRosterOrReceipt(ctx, s.ID)
 		if err != nil {
-			return nil, s.pending(err)
+			return nil, o.pending(s, err)
 		} else if receipt != nil {
 			return receipt, nil
 		}
@@ -84,9 +91,9 @@ func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Add
 	if err := o.yieldToRecovered(ctx, path, s); err == errPassedOn {
 		return nil, err
 	} else if err != nil {
-		return nil, s.pending(err)
+		return nil, o.pending(s, err)
 	}
-	return m.Save(ctx, s.draft())
+	return m.Save(ctx, o.outgoing(s))
 }
 
 // yieldToRecovered returns errPassedOn if the ledger has the reference's trade already, and the draft was made by an outbox that had lost it.
@@ -115,7 +122,7 @@ func (o *Outbox) yieldToRecovered(ctx context.Context, path string, s *slip) err
 func (o *Outbox) yieldToSaved(ctx context.Context, path string, s *slip, receipt *Receipt) error {
 	t, err := o.member.ReadReceipt(ctx, receipt)
 	if err != nil {
-		return s.pending(err)
+		return o.pending(s, err)
 	}
 	_, err = o.replace(ctx, path, s, &slip{ID: s.ID, Trade: o.summary(o.authorOf(s), s.ID, t.To, t.Body)})
 	return cmp.Or(err, errPassedOn)
@@ -127,7 +134,7 @@ func (o *Outbox) receiptOfRetired(ctx context.Context, s *slip, retired error) (
 	if errors.Is(err, errRetired) {
 		return nil, fmt.Errorf("%w; submit the reference of trade %v again, or forget it", err, s.ID)
 	} else if err != nil {
-		return nil, s.pending(err)
+		return nil, o.pending(s, err)
 	}
 	return receipt, nil
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -200,6 +202,22 @@ func (o *Outbox) known() map[ID]bool {
 		}
 	}
 	return ids
+}
+
+// hasForgotten reports whether an outbox lists a trade as forgotten.
+func hasForgotten(dir string, id ID) bool {
+	f, err := os.Open(filepath.Join(dir, forgottenFile))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	want := []byte(id.String())
+	for lines := bufio.NewScanner(f); lines.Scan(); {
+		if bytes.Contains(lines.Bytes(), want) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteForgotten must come before a trade's slip is removed or replaced.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -59,7 +58,8 @@ func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error
 	if stamp.Tidied { // it may be a snapshot of such a folder, whose stamp has moved on
 		stamp.Position = 0
 	}
-	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end)
+	intact := from == 0 && stamp.State == member.Complete && !stamp.Tidied
+	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end, intact)
 }
 
 // noStamp is what is read in a folder that 8315baf left, or that the caller has made.
@@ -141,7 +141,7 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 	switch {
 	case err != nil || stamp.State == member.Complete:
 	case tip.End() <= stamp.Position+1+o.maxScan:
-		_, err = o.scan(ctx, stamp.Position+1, tip.End())
+		_, err = o.scan(ctx, stamp.Position+1, tip.End(), false)
 	default:
 		return code.BadConfig.Errorf("outbox: %s was copied, restored or lost, so it may not know the references of trades from position %d on, "+
 			"and the trade was not sent. Run `sealed member recover`, or call Outbox.Recover. "+
@@ -171,7 +171,7 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 		defer cancel()
 		errDated := errors.New("the trade has a random ID")
 		switch o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
-			if t.mark == nil {
+			if t.mark == nil || o.ofSibling(t) || o.hasHad(t) {
 				return nil
 			} else if !t.ID.Undated() {
 				return errDated
@@ -223,17 +223,20 @@ func (o *Outbox) madeMeanwhile(t *Trade) bool {
 		s, err := o.load(filepath.Join(o.dir, name))
 		return err == nil && s.ID == t.ID
 	})
-	forgotten, _ := os.ReadFile(filepath.Join(o.dir, forgottenFile)) // after the slips, since a trade is listed before its slip goes
-	return kept || bytes.Contains(forgotten, []byte(t.ID.String()))
+	return kept || hasForgotten(o.dir, t.ID) // after the slips, since a trade is listed before its slip goes
 }
 
 // scan keeps every trade that the member made from a position on, and then stamps the outbox as complete.
-func (o *Outbox) scan(ctx context.Context, from, end uint64) (found int, _ error) {
+// If the folder is intact, and so is no copy that could have missed a slip, one that is gone was deleted and stays so.
+func (o *Outbox) scan(ctx context.Context, from, end uint64, intact bool) (found int, _ error) {
 	err := o.writeStamp(member.Stamp{State: member.Restored, Position: from - 1})
 	if err != nil {
 		return 0, err
 	}
 	err = o.eachUnknown(ctx, from, func(t *Trade) error {
+		if intact && t.mark != nil && o.hasHad(t) {
+			return nil
+		}
 		if err := o.keep(ctx, t); err != nil {
 			return err
 		}

@@ -53,6 +53,19 @@ func (o *Outbox) noteSaved(mark *share.Mark, id ID, position uint64) {
 
 // noteFreed gives a mark a random salt, since its last trade may be one that the outbox never had a receipt for.
 func (o *Outbox) noteFreed(mark share.Mark) error {
+	u := member.Use{Mark: mark}
+	rand.Read(u.Salt[:])
+	return o.addUse(u)
+}
+
+// hasHad reports whether the outbox has had a trade's slip, though that may have been deleted since.
+func (o *Outbox) hasHad(t *Trade) bool {
+	uses, _ := o.uses.Of(*t.mark)
+	return slices.ContainsFunc(uses, func(u member.Use) bool { return u.Salt == saltAfter(t.ID) })
+}
+
+// addUse records a use, even in a folder that has no stamp yet.
+func (o *Outbox) addUse(u member.Use) error {
 	stamp, err := member.ReadStamp(o.dir)
 	if err == nil && stamp == noStamp {
 		if stamp, err = o.stamp(); err == nil {
@@ -62,8 +75,6 @@ func (o *Outbox) noteFreed(mark share.Mark) error {
 	if err != nil {
 		return err
 	}
-	u := member.Use{Mark: mark}
-	rand.Read(u.Salt[:])
 	return o.uses.Add(u)
 }
 

@@ -56,12 +56,13 @@ type slip struct {
 
 	fresh    bool   // this call made the draft; it is not written to the file
 	repeated bool   // another call had the receipt first; likewise
+	common   bool   // its order is Common; likewise
 	body     []byte // of a trade that an earlier call drafted, once it is known; likewise
 }
 
-func (s *slip) draft() *Draft { return &Draft{trade: s.Draft} }
-
-func (s *slip) pending(err error) error { return &PendingError{ID: s.ID, Draft: s.draft(), Err: err} }
+func (o *Outbox) pending(s *slip, err error) error {
+	return &PendingError{ID: s.ID, Draft: o.outgoing(s), Err: err}
+}
 
 // Code ends in a checksum of the rest. Without it a damaged draft would be saved as
 // junk, and a damaged ID would pass for that of another trade.

@@ -85,7 +85,7 @@ func (o *Offer) Reference() string {
 // Order returns what AcceptAs gives an outbox.
 func (o *Offer) Order(caller string) client.Order {
 	body, err := o.Body()
-	return client.Order{Reference: o.Reference(), To: o.Maker, Caller: caller, Body: func(_, to client.Address) ([]byte, error) {
+	return client.Order{Reference: o.Reference(), To: o.Maker, Caller: caller, Common: true, Body: func(_, to client.Address) ([]byte, error) {
 		if to.Sign != o.Key {
 			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
 		}
@@ -207,7 +207,8 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 // saveBinding saves a body again if it turns out to bind nobody. Each further reference is named for the trade before, so a repeat follows the same chain.
 func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
 	for reference := first; ; {
-		receipt, err := outbox.SubmitTo(ctx, reference, to, func(_, _ client.Address) ([]byte, error) { return body, nil })
+		order := client.Order{Reference: reference, To: to, Common: true, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }}
+		receipt, _, err := outbox.SubmitOrRepeat(ctx, order)
 		if receipt == nil || !errors.Is(err, client.ErrUnknownMember) {
 			return receipt, err
 		}

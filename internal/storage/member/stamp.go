@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -29,7 +30,7 @@ type Stamp struct {
 	Key      sign.PublicKey // the member's, or zero if that is not recorded yet
 	Position uint64         // of its latest receipt or search; a search begins after it
 
-	Tidied bool // set by ReadStamp if no file vouches for the position
+	Tidied bool // set by ReadStamp if nothing vouches for the position
 }
 
 // An OutboxState says whether an outbox may have missed trades after its stamp's position.
@@ -48,7 +49,11 @@ type stampRecord struct {
 	Position    uint64
 	NotPosition uint64 // the complement of Position, which shows damage or a torn read
 	File        uint64 // the identity of the file that it was written to
+	Lineage     share.Lineage
 }
+
+// shortestStamp is the size of a stampRecord up to File, as e4252846 wrote it.
+const shortestStamp = 57
 
 // MakeOutbox makes an outbox's folder if need be, and stamps one that may stand in for a lost one.
 func MakeOutbox(dir string) error {
@@ -116,11 +121,25 @@ func ReadStamp(dir string) (Stamp, error) {
 	if r.File != plain.Identity(f) || r.State > ProbablyNew {
 		r.State = Restored
 	}
+	if len(listed) == 0 && prunedSince(dir, f) {
+		listed = []uint64{r.Position}
+	}
 	// A snapshot of hard links shares the stamp, which so moves on without its slips. If not even position 0 is listed, the folder was only tidied.
 	if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
 		r.State, r.Position = Restored, latest
 	}
 	return Stamp{r.State, r.Key, r.Position, len(listed) == 0}, nil
+}
+
+// prunedSince reports whether an outbox's list of files is as new as its stamp. Slips that it lacks were then
+// deleted, and not missed by a backup, which would keep the time of the folder as it listed it.
+func prunedSince(dir string, stamp *os.File) bool {
+	folder, err := os.Stat(dir)
+	if err != nil {
+		return false
+	}
+	file, err := stamp.Stat()
+	return err == nil && !file.ModTime().After(folder.ModTime())
 }
 
 // readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.
@@ -129,7 +148,7 @@ func readRecord(f *os.File) (r stampRecord, _ error) {
 	n, err := f.ReadAt(data, 0)
 	if err != nil && err != io.EOF {
 		return r, err
-	} else if n < len(data) {
+	} else if n < shortestStamp {
 		return r, nil
 	}
 	_, err = binary.Decode(data, binary.BigEndian, &r)
@@ -178,6 +197,9 @@ func movePosition(dir string, from, to uint64) error {
 	return err
 }
 
+// maxStampWait is the longest that a writer of the stamp waits for another.
+const maxStampWait = 20 * time.Millisecond
+
 // Write stores the stamp in an outbox. One that stays complete is not synced, since an earlier stamp only makes a recovery read more.
 func (s Stamp) Write(dir string) error {
 	path := filepath.Join(dir, stampFile)
@@ -185,15 +207,23 @@ func (s Stamp) Write(dir string) error {
 	if err != nil {
 		return err
 	}
-	// Two writers at once would leave a position's file behind. A stamp that another is advancing is good enough.
+	// Two writers at once would leave a position's file behind. A stamp that a stopped one is advancing is good enough.
 	busy := errors.Is(plain.TryLock(f), plain.ErrLocked)
+	for until := time.Now().Add(maxStampWait); busy && time.Now().Before(until); {
+		time.Sleep(time.Millisecond)
+		busy = errors.Is(plain.TryLock(f), plain.ErrLocked)
+	}
 	old, _ := readRecord(f) // one that cannot be read is replaced
-	if busy && s.State == Complete && old.State == Complete && old.File == plain.Identity(f) {
+	if (busy || s.Position < old.Position) && s.State == Complete && old.State == Complete && old.File == plain.Identity(f) {
+		plain.Unlock(f)
 		return f.Close()
+	}
+	if old.Lineage == (share.Lineage{}) {
+		old.Lineage = lineageAt(dir)
 	}
 	err = movePosition(dir, old.Position, s.Position)
 	if err == nil {
-		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f)})
+		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f), old.Lineage})
 	}
 	if err == nil && (s.State != Complete || old.State != Complete) {
 		err = errors.Join(f.Sync(), plain.SyncName(path))

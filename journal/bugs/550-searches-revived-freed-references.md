@@ -1,0 +1,15 @@
+# 550. A search gave a freed reference its old trade back
+
+**Status: fixed.**
+
+**Found by.** An independent tester, a model, on real processes.
+
+**How it showed.** A standing order whose slip was deleted got last week's receipt, and no new trade. It took parallel calls, or a recovery before the deletion, or a move or recovery of an outbox that had kept only `stamp`.
+
+**Cause.** Parallel writers left the stamp behind the last receipt, and the search from there took a deleted slip for a lost one. A recovered slip had a second file. A pruned folder looked like a backup that had missed its files.
+
+**Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A folder that changed after its stamp was pruned, and vouches for the stamp's position.
+
+**Cost.** `recover --from` still brings back every trade from that position, as it is asked to. So may the copy of a pruned folder that keeps no times.
+
+**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`.
