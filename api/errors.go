@@ -13,6 +13,15 @@ import (
 
 const refusalType = "sealed.v1.Refusal"
 
+// ErrKeyReplaced refuses a retired key whose member has another. That key can learn what became of the first one's trades.
+var ErrKeyReplaced = &code.Error{Code: code.UnknownMember, Message: "this key is not on the gateway's roster, since the member has replaced it"}
+
+// IsKeyReplaced reports whether a gateway's refusal is ErrKeyReplaced.
+func IsKeyReplaced(err error) bool {
+	e, ok := errors.AsType[*code.Error](err)
+	return ok && *e == *ErrKeyReplaced
+}
+
 // refusalOf returns what a caller may be told of err.
 func refusalOf(err error) *code.Error {
 	c := code.Of(err)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/storage/member"
@@ -135,13 +136,23 @@ func undecided(err error) error {
 }
 
 // unanswered is undecided for a question about a reference that the folder lacks. But if every gateway refuses a member that
-// awaits no new key, it has been removed. It can then never ask, nor trade again, so an outbox that seems complete has the last word.
+// has no other key, it has been removed. It can then never ask, nor trade again, so an outbox that seems complete has the last word.
 func (o *Outbox) unanswered(err error) error {
+	if code.Of(err) != code.UnknownMember {
+		return undecided(err)
+	} else if api.IsKeyReplaced(err) {
+		return undecided(fmt.Errorf("%w; repeat the request with the profile that has the new key", err))
+	}
 	m := o.member
 	_, wasAdmitted := m.ledger.Roster().ByKey(m.Address().Sign)
 	stamp, unread := o.stamp()
-	if code.Of(err) == code.UnknownMember && unread == nil && stamp.State != member.Restored && (wasAdmitted || len(m.former) == 0) {
+	switch {
+	case unread != nil || stamp.State == member.Restored || !wasAdmitted && len(m.former) > 0:
+		return undecided(err)
+	case errors.Is(err, errUnasked):
 		return err
 	}
-	return undecided(err)
+	return fmt.Errorf("%w; %w", err, errUnasked)
 }
+
+var errUnasked = errors.New("if this disk was restored from an image, ask the counterparty whether an earlier call saved the trade")

@@ -69,14 +69,13 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 	}
 	for _, keys := range under {
 		t, err := o.savedBy(ctx, ord, keys)
-		switch {
-		case t == nil || err != nil:
-		case o.ofSibling(t) && !ord.Common:
-			var binds bool
-			if binds, err = m.bindsParties(ctx, t); binds && !o.freedBySibling(t.ID) {
-				ord.ofSibling = t
-			}
-		default:
+		anothers := false
+		if t != nil && err == nil && o.ofSibling(t) && !ord.Common {
+			anothers, err = m.bindsParties(ctx, t)
+		}
+		if anothers && !o.freedBySibling(t.ID) {
+			ord.ofSibling = t
+		} else if t != nil && err == nil && !anothers {
 			found, err = true, o.keep(ctx, t)
 		}
 		if err != nil && code.Of(err) != code.UnknownID {

@@ -263,7 +263,7 @@ func TestATradeThatALaterKeyHasMadeAgainIsNotCalledVoid(t *testing.T) {
 
 func TestATradeThatALaterKeyHasInFlightIsNotCalledVoid(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 425, `doubles order`, func(t *testing.T) { retryAfterALaterKey(t, delayed) })
+	bubble.Test(t, func(t *testing.T) { retryAfterALaterKey(t, delayed) })
 }
 
 func TestARemovedMemberIsNotToldToRetry(t *testing.T) {
@@ -277,6 +277,32 @@ func TestARemovedMemberIsNotToldToRetry(t *testing.T) {
 		if _, err := o.SubmitTo(within(t, ample), "order", "bob", always(body)); client.IsFinal(err) != final {
 			t.Errorf("from a folder that seems complete: %v, the order gives %v", final, err)
 		}
+	}
+}
+
+func TestAReplacedKeyIsNotToldThatItsSavedTradeFailed(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, _ := g.rolledBack()
+	g.bad.set(refusing(client.ErrUnknownMember))
+	g.good.set(refusing(api.ErrKeyReplaced))
+	g.retryIsNotRefused(profile)
+}
+
+func TestARemovedMemberIsNotToldThatItsSavedTradeFailed(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 551, `a saved trade is refused for good`, func(t *testing.T) {
+		g := newGrid(t)
+		profile, _ := g.rolledBack()
+		g.setBoth(refusing(client.ErrUnknownMember))
+		g.retryIsNotRefused(profile)
+	})
+}
+
+func (g *grid) retryIsNotRefused(profile string) {
+	_, o := g.start(profile)
+	if _, err := o.SubmitTo(within(g.t, ample), "order", "bob", always(body)); client.IsFinal(err) {
+		g.t.Errorf("a saved trade is refused for good: %v", err)
 	}
 }
 
@@ -331,6 +357,40 @@ func TestAFormerKeyIsNotLookedUpForEver(t *testing.T) {
 		l.submit(c, l.begin("later"), arrives)
 		if later := l.post.count(api.GatewayServiceLookupProcedure) - soon; soon != 1 || later > 0 {
 			t.Errorf("the first order takes %d look-ups, and the later %d", soon, later)
+		}
+	})
+}
+
+// lookUpsAfterANewKey returns how many the dealers see with a member's second and third trades under a new key.
+func lookUpsAfterANewKey(l *life) int {
+	c := l.copies[0]
+	lost := l.begin("lost")
+	l.submit(c, lost, arrives)
+	l.restore(0, true)
+	l.replaceOwnKeys()
+	l.submit(c, lost, arrives)
+	before := l.post.count(api.GatewayServiceLookupProcedure)
+	l.submit(c, l.begin("second"), arrives)
+	l.restart(c)
+	l.submit(c, l.begin("third"), arrives)
+	defer l.judge()
+	return l.post.count(api.GatewayServiceLookupProcedure) - before
+}
+
+func TestOnAQuietLedgerANewKeyMarksNoTrade(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		if n := lookUpsAfterANewKey(newLife(t, 1)); n > 0 {
+			t.Errorf("%d look-ups mark the trades", n)
+		}
+	})
+}
+
+func TestOnABusyLedgerANewKeyMarksNoTrade(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 430, `look-ups mark the trades`, func(t *testing.T) {
+		if n := lookUpsAfterANewKey(newLife(t, 0)); n > 0 {
+			t.Errorf("%d look-ups mark the trades", n)
 		}
 	})
 }

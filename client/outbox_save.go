@@ -118,13 +118,20 @@ func (o *Outbox) yieldToRecovered(ctx context.Context, path string, s *slip) err
 	return cmp.Or(err, errPassedOn)
 }
 
-// yieldToSaved returns errPassedOn once a slip says which of the counterparty's keys its order was saved for.
+// yieldToSaved returns errPassedOn once a slip says which of the counterparty's keys its order was saved for, or names the void trade behind a placeholder.
 func (o *Outbox) yieldToSaved(ctx context.Context, path string, s *slip, receipt *Receipt) error {
-	t, err := o.member.ReadReceipt(ctx, receipt)
+	m := o.member
+	t, err := m.ReadReceipt(ctx, receipt)
+	if err == nil && m.isPlaceholder(t) {
+		t, err = m.Read(ctx, ID(t.Body))
+	}
 	if err != nil {
 		return o.pending(s, err)
 	}
-	_, err = o.replace(ctx, path, s, &slip{ID: s.ID, Trade: o.summary(o.authorOf(s), s.ID, t.To, t.Body)})
+	_, err = o.replace(ctx, path, s, &slip{ID: t.ID, Trade: o.summary(cmp.Or(m.keysOf(t.Author), o.authorOf(s)), t.ID, t.To, t.Body)})
+	if err == nil {
+		o.noteSaved(t.mark, t.ID, t.Position)
+	}
 	return cmp.Or(err, errPassedOn)
 }
 

@@ -71,13 +71,13 @@ func (m *Member) bindsParties(ctx context.Context, t *Trade) (bool, error) {
 	return parties.Refusal == "", err
 }
 
-// readOwn returns a trade that carries the member's tag as its author, or nil if it is junk, or a reader has copied that tag.
+// readOwn returns a trade that carries the member's tag as its author, or nil if it is junk or a placeholder, or a reader has copied that tag.
 func (m *Member) readOwn(ctx context.Context, id ID) (*Trade, error) {
 	t, err := m.Read(ctx, id)
 	switch {
 	case errors.Is(err, code.WrittenOff):
 		return &Trade{Entry: Entry{ID: id}, WrittenOff: true}, nil
-	case errors.Is(err, code.MalformedTrade) || err == nil && m.keysOf(t.Author) == nil:
+	case errors.Is(err, code.MalformedTrade) || err == nil && (m.keysOf(t.Author) == nil || m.isPlaceholder(t)):
 		return nil, nil
 	}
 	return t, err

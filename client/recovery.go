@@ -158,16 +158,13 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 // nothing, since it ends with its budget. An equal order is safe by its ID, and this lets the outbox refuse another body too.
 // It returns Restored for a trade of an earlier build, whose ID is random: only a whole search keeps those from being repeated.
 func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (member.OutboxState, error) {
-	limit, wait := o.maxScan, o.checkTime
+	limit := o.maxScan
 	if r := o.member.ledger.Roster(); r != nil && stamp.State != member.ProbablyNew {
 		limit = min(limit, fleetCheck/uint64(max(r.Members(), 1)))
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, time.Until(deadline)/2)
-	}
 	next := member.Stamp{State: member.Complete, Key: stamp.Key, Position: stamp.Position}
 	if end > stamp.Position+1 && end <= stamp.Position+1+limit {
-		checking, cancel := context.WithTimeout(ctx, wait)
+		checking, cancel := withinHalf(ctx, o.checkTime)
 		defer cancel()
 		errDated := errors.New("the trade has a random ID")
 		switch o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
@@ -190,6 +187,14 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 		_ = o.writeStamp(next) // an earlier position is as safe
 	}
 	return member.Complete, nil
+}
+
+// withinHalf is context.WithTimeout, but leaves the caller half of its time.
+func withinHalf(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	return context.WithTimeout(ctx, wait)
 }
 
 // eachUnknown visits the trades from a position on that the member has made, and that the outbox does not know as its own.

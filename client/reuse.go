@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/member"
@@ -76,25 +75,4 @@ func (o *Outbox) addUse(u member.Use) error {
 		return err
 	}
 	return o.uses.Add(u)
-}
-
-// formerKeysSought is how long after a change of its key an outbox looks for each new order under the former ones.
-// The dealers see those look-ups, which so set the member's trades apart.
-const formerKeysSought = 7 * 24 * time.Hour
-
-// recentFormerKeys returns the member's former keys, unless the folder has known the present one for long.
-func (o *Outbox) recentFormerKeys() []*Keys {
-	m := o.member
-	if len(m.former) == 0 {
-		return nil
-	}
-	// A key's first use is listed like a reference's, with a time for its position.
-	present := m.Address().Sign
-	first, err := o.lastUse(share.Mark(present[:]))
-	if err == nil && first.Position == 0 {
-		_ = o.uses.Add(member.Use{Mark: share.Mark(present[:]), Position: uint64(time.Now().Unix())}) // or else the time starts later
-	} else if err == nil && time.Since(time.Unix(int64(first.Position), 0)).Abs() > formerKeysSought {
-		return nil
-	}
-	return m.former
 }

@@ -91,7 +91,7 @@ func (r *race) verdict(now time.Time) error {
 	}
 	switch {
 	case len(ofMember) == len(r.lanes):
-		return ofMember[0]
+		return ofMember[max(slices.IndexFunc(ofMember, api.IsKeyReplaced), 0)] // one gateway's word keeps a reference open
 	case len(ofCall) >= max(len(ofMember), 1):
 		return ofCall[0]
 	}

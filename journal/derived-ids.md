@@ -24,7 +24,7 @@ The ledger already gives an ID one position. So a retry needs no detection, no s
 [The bytes](../docs/spec/sharing.md#drafting) hash the member's seed, so nobody else can derive an ID or link two.
 
 - **The counterparty's keys.** The hash takes the oldest address that the name has had, and the body for that address. A replaced key so changes nothing. Looking up one ID for each old address was the first plan, but it would tell a gateway that the counterparty is one of the few who have replaced a key. Two drafts of one order can so differ in their reader. They say the same, and the receipt's tags show which was saved.
-- **The author's keys.** Another seed gives another ID. A member that has former keys looks up the ID under each before it drafts, for a week after its folder first meets the new key. The dealers see those look-ups.
+- **The author's keys.** Another seed gives another ID. A member that has former keys looks up the ID under each before it drafts, for a week after its folder first meets the new key. The dealers see those look-ups, so on a quiet ledger one search replaces them.
 - **Refusals.** `expired_offer`, `bad_offer`, `unknown_member` and a withdrawal rest on a quorum's proof that the ID is absent, and no longer on the folder.
 - **Freeing a reference.** `Forget` gives it a random salt. A deleted slip leaves a record in `stamp`, whose ID salts the next trade. An image takes that record back with the slip.
 - **Who accepted an offer.** The agent's key is hashed in, so the ID says whose it was, after any restoration.
@@ -45,7 +45,7 @@ At 20,000 trades a second a dealer has 50 µs for each in that step. **The cost 
 - A gateway asks one dealer for an undated trade's position before a look-up, to keep those that may wait for an archive in their own queue.
 - A member with former keys pays a proof of absence for each of them with each new reference in that week.
 - An outbox grows by 32 bytes for each trade and each `Forget`.
-- Two outboxes of a member cannot use one reference for equal trades ([430](bugs/430-derived-ids-show-and-cost-more.md)).
+- Two outboxes of a member that use one reference for equal trades [are refused](two-outboxes.md).
 
 ## Wrong guesses
 
@@ -66,5 +66,5 @@ These need a rollback that no search has found, or a second copy.
 - A trade that an earlier build made has a random ID.
 - A reference that was freed and used again after the image was taken has lost its salt.
 - The trades of a former key that is lost cannot be found. `member recover` says so.
-- A key that every gateway refuses [cannot ask](bugs/426-a-removed-member-was-told-to-retry.md), and gets `unknown_member`.
+- A member that was removed [cannot ask](bugs/551-a-refused-key-called-a-saved-trade-failed.md), and gets `unknown_member`.
 - In an outage, the agent withdraws a request that this run took and has not sent, though a lost run may have saved its key.

@@ -38,3 +38,23 @@ func TestARetiredKeyGetsTheRosterThatRetiredItAndNothingElse(t *testing.T) {
 		r.want(code.UnknownMember, fetch(2))
 	})
 }
+
+func TestAReplacedKeyIsToldApartFromARemovedOne(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		members := r.gateway.Load().members
+		before := members.roster.Load()
+		next := &member.Roster{Ledger: before.Ledger, Number: 2, Earlier: append(slices.Clone(before.Earlier), before.Digest()), Cards: slices.Clone(before.Cards)}
+		next.Cards[0].Until, next.Cards[1].Until = 2, 2
+		next.Cards = append(next.Cards, member.Card{Name: next.Cards[0].Name, Address: r.members[rigMembers].Address(), Since: 2})
+		next.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, next.Digest())}
+		r.must(next.Verify(r.genesis))
+		members.adopt(next)
+		for who, replaced := range []bool{true, false} {
+			_, err := r.client.Lookup(r.ctx, r.as(who), &api.LookupRequest{})
+			r.want(code.UnknownMember, err)
+			if api.IsKeyReplaced(err) != replaced {
+				t.Errorf("member %d gets %v", who, err)
+			}
+		}
+	})
+}

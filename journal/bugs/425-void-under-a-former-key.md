@@ -1,6 +1,6 @@
 # 425. A trade was called void that a later key had made again
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** The [random test of references](../derived-ids.md#the-random-test), in 8 seeds of 500.
 
@@ -8,10 +8,8 @@
 
 **Cause.** Its slip named the first trade, and nothing looked for a second.
 
-**Fix.** That verdict on a former key's trade first looks the order up under every key.
+**Fix.** That verdict on a former key's trade first looks the order up under every key. The second trade may still be in flight, so a placeholder then takes its ID, and whichever is saved decides. Making the trade again instead was rejected: a caller that had been told "void" before the restoration has made it under a new reference.
 
-**Left.** The second trade may itself still be in flight. Saving a void trade under its ID would settle that, but would add a junk trade to every such verdict.
+**Cost.** Two look-ups for each key, and one more `refused` line in settlement, for each such verdict.
 
-**Cost.** A look-up for each key, in that case alone.
-
-**Tests.** `TestATradeThatALaterKeyHasMadeAgainIsNotCalledVoid`. `TestATradeThatALaterKeyHasInFlightIsNotCalledVoid` is expected to fail.
+**Tests.** `TestATradeThatALaterKeyHasMadeAgainIsNotCalledVoid`, `TestATradeThatALaterKeyHasInFlightIsNotCalledVoid`.

@@ -1,10 +1,8 @@
 package member
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,18 +25,25 @@ const (
 	useSize  = 32
 )
 
+// The list is never shortened, since any of its references may be used again. So each full segment of it has a filter in
+// the index, and only that of the last is in memory. The index is a cache, and a filter that is not sound is made again.
+const (
+	indexFile   = stampFile + ".index"
+	segmentUses = 1 << 17
+)
+
 // A UseLog is the list of an outbox's uses. Processes may share it, and it is safe for concurrent use.
 type UseLog struct {
-	path string
+	path, indexPath string
 
-	mu    sync.Mutex
-	read  int64               // the bytes that marks covers
-	marks map[uint32]struct{} // the start of each, so that a new reference reads only what was added
+	mu       sync.Mutex
+	tail     *filter
+	from, to int64 // the uses that tail covers
 }
 
 // NewUseLog returns that of an outbox.
 func NewUseLog(dir string) *UseLog {
-	return &UseLog{path: filepath.Join(dir, stampFile), marks: make(map[uint32]struct{})}
+	return &UseLog{path: filepath.Join(dir, stampFile), indexPath: filepath.Join(dir, indexFile)}
 }
 
 // Add appends a use durably. The outbox must have a stamp.
@@ -70,42 +75,105 @@ func (l *UseLog) Of(mark share.Mark) (uses []Use, _ error) {
 		return nil, err
 	}
 	defer f.Close()
-	if listed, err := l.mayList(f, mark); !listed {
+	info, err := f.Stat()
+	if err != nil {
 		return nil, err
 	}
-	err = eachUse(f, 0, func(u Use) {
-		if u.Mark == mark {
-			uses = append(uses, u)
+	count := (info.Size() - firstUse) / useSize
+	var index *os.File // if it cannot be opened, every use of it fails
+	if count >= segmentUses {
+		index, _ = os.OpenFile(l.indexPath, os.O_RDWR|os.O_CREATE, 0o600)
+		defer index.Close()
+	}
+	for from := int64(0); from < count && err == nil; from += segmentUses {
+		to, listed := min(from+segmentUses, count), true
+		if to-from == segmentUses {
+			listed, err = segmentMayList(f, index, from, mark)
+		} else {
+			listed, err = l.tailMayList(f, from, to, mark)
 		}
-	})
+		if listed && err == nil {
+			err = eachUse(f, from, to, func(u Use) {
+				if u.Mark == mark {
+					uses = append(uses, u)
+				}
+			})
+		}
+	}
 	return uses, err
 }
 
-func (l *UseLog) mayList(f *os.File, mark share.Mark) (bool, error) {
+// fewUses take one read, and need no filter.
+const fewUses = 1024
+
+func (l *UseLog) tailMayList(f *os.File, from, to int64, mark share.Mark) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if info, err := f.Stat(); err != nil || info.Size() < firstUse+l.read {
-		l.read = 0 // the folder has been emptied
+	info, err := f.Stat() // another call may have read further than this one knows
+	if err != nil {
+		return false, err
 	}
-	err := eachUse(f, l.read, func(u Use) {
-		l.marks[binary.BigEndian.Uint32(u.Mark[:])] = struct{}{}
-		l.read += useSize
-	})
-	_, listed := l.marks[binary.BigEndian.Uint32(mark[:])]
-	return listed && err == nil, err
+	if emptied := info.Size() < firstUse+l.to*useSize; l.from != from || emptied {
+		l.tail, l.from, l.to = nil, from, from
+	}
+	if to-from <= fewUses {
+		return true, nil
+	} else if l.tail == nil {
+		l.tail = new(filter)
+	}
+	if err := eachUse(f, l.to, to, l.tail.add); err != nil {
+		return false, err
+	}
+	l.to = max(l.to, to)
+	return l.tail.block(blockOf(mark)).mayHold(mark), nil
 }
 
-func eachUse(f *os.File, skip int64, visit func(Use)) error {
-	if _, err := f.Seek(firstUse+skip, io.SeekStart); err != nil {
-		return err
+// indexing lets one call at a time make a filter, so that many callers take no more memory than one.
+var indexing struct {
+	sync.Mutex
+	filter filter
+}
+
+// segmentMayList asks the filter of the full segment that begins at a use, and writes that filter if need be.
+func segmentMayList(f, index *os.File, from int64, mark share.Mark) (bool, error) {
+	lastUse := make([]byte, useSize)
+	if _, err := f.ReadAt(lastUse, firstUse+(from+segmentUses-1)*useSize); err != nil {
+		return false, err
 	}
-	r, b := bufio.NewReader(f), make([]byte, useSize)
-	for {
-		if _, err := io.ReadFull(r, b); err == io.EOF || err == io.ErrUnexpectedEOF {
-			return nil
-		} else if err != nil {
+	var b block
+	start, place := from/segmentUses*int64(len(filter{})), blockOf(mark)
+	stored := func() bool {
+		_, err := index.ReadAt(b[:], start+int64(place)*blockSize)
+		return err == nil && b.sound(place, lastUse)
+	}
+	if stored() {
+		return b.mayHold(mark), nil
+	}
+	indexing.Lock()
+	defer indexing.Unlock()
+	if stored() {
+		return b.mayHold(mark), nil
+	}
+	made := &indexing.filter
+	clear(made[:])
+	if err := eachUse(f, from, from+segmentUses, made.add); err != nil {
+		return false, err
+	}
+	made.seal(lastUse)
+	_, _ = index.WriteAt(made[:], start) // or else the next call makes it again
+	return made.block(place).mayHold(mark), nil
+}
+
+func eachUse(f *os.File, from, to int64, visit func(Use)) error {
+	buffer := make([]byte, max(min(to-from, fewUses), 0)*useSize)
+	for ; from < to; from += fewUses {
+		data := buffer[:min(to-from, fewUses)*useSize]
+		if _, err := f.ReadAt(data, firstUse+from*useSize); err != nil {
 			return err
 		}
-		visit(Use{share.Mark(b), [12]byte(b[12:]), binary.BigEndian.Uint64(b[24:])})
+		for b := range slices.Chunk(data, useSize) {
+			visit(Use{share.Mark(b), [12]byte(b[12:]), binary.BigEndian.Uint64(b[24:])})
+		}
 	}
+	return nil
 }
