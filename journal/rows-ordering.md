@@ -15,7 +15,7 @@
 | A liar puts off an idle ledger's draw | Fixed: [472](bugs/472-a-liar-put-off-an-idle-ledgers-draw.md). |
 | Saving resumed 20 s after a partition | Open as [239](bugs/239-a-late-winner-waits-for-many-syncs.md), which traces it. |
 | What was left of bugs 103 and 154 | Not reproduced. Their scenarios and `TestWrongClocksStallNothing` hold their limits on seeds 1 to 8 of the simulator. |
-| What was left of bug 198 | Open: [474](bugs/474-a-second-partition-ends-in-a-long-turn.md). |
+| What was left of bug 198 | Fixed: [474](bugs/474-a-second-partition-ends-in-a-long-turn.md). |
 | What was left of bug 199: 19 s beside a slow dealer | Open as part of 202. Not tried. |
 | What was left of bugs 203 and 215 | Not tried. Both come from reading, and cost turns, not progress. |
 | Restarted dealers forget a forging gateway | Fixed: [262](bugs/262-a-restart-forgets-a-forging-gateway.md). |

@@ -52,6 +52,7 @@ const (
 	failedNeed   = time.Second // what a turn that timed out is taken to need, at least
 	longWait     = 2 * time.Second
 	longEvery    = 8               // turns
+	curbGap      = 2 * longEvery   // turns with no curb, after which a seat's return is believed again
 	wastedTurns  = 2               // of bystanders, after which theirs are cut short
 	trustingWait = 3 * time.Second // the most that absent seats can justify
 	curbedWait   = 6 * time.Second // the most that a long turn gets when a seat has returned
@@ -81,6 +82,7 @@ type patience struct {
 	carried     Time         // from the last turn, if its block took more than the usual wait
 	returned    quorum.Seats // since the trouble began
 	curbed      bool         // one of them has returned since the last long turn
+	uncurbed    int          // turns since the last that was curbed
 }
 
 func newPatience(n quorum.Size) *patience {
@@ -156,9 +158,10 @@ func (p *patience) troubled(a Attempt) bool {
 func (p *patience) isLong(a Attempt) bool { return p.troubled(a) && a.Turn%longEvery == 0 }
 
 // isCurbed holds when the trouble may have been a partition that has just ended, so that only a liar would use a long
-// turn up. A liar can feign that, so each seat is believed once.
+// turn up. A liar can feign that, so a seat is believed again only after two whole long turns. Liars seldom have both.
 func (p *patience) isCurbed(a Attempt) bool {
-	return p.troubled(a) && (p.curbed || a.Returned&^p.returned != 0)
+	believed := a.Returned&^p.returned != 0 || a.Returned != 0 && p.uncurbed >= curbGap
+	return p.troubled(a) && (p.curbed || believed)
 }
 
 func (p *patience) Wait(a Attempt) Time {
@@ -201,7 +204,12 @@ func (p *patience) Ended(a Attempt, outcome Outcome) {
 		p.carried, p.doubled = max(longWait, min(2*took, wait)), 0
 	}
 	if p.troubled(a) {
-		p.curbed = p.isCurbed(a) && !p.isLong(a)
+		curbed := p.isCurbed(a)
+		p.curbed = curbed && !p.isLong(a)
+		p.uncurbed++
+		if curbed {
+			p.uncurbed = 0
+		}
 		p.troubledFor += took
 		p.returned |= a.Returned
 	} else {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/base/quorum"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // The machines are as short of cores as the grid's. Beside 21 dead seats, every block needs the slowest of the rest.
@@ -138,17 +137,32 @@ func TestOnlyACheckedBlockShowsHowLongStoringTakes(t *testing.T) {
 
 // The same honest dealer is cut off twice, with no calm between, and the second partition ends in a liar's long turn.
 func TestASecondReturnCurbsALongTurnToo(t *testing.T) {
-	knownbug.Fails(t, 474, `after return 2 a liar gets`, func(t *testing.T) {
-		p := newPatience(4)
-		for partition := 1; partition <= 2; partition++ {
-			for turn := range 600 {
-				p.Ended(Attempt{Round: 2 + turn, Turn: 1, Proposer: turn % 4, Lasted: second}, TimedOut)
-			}
-			long := Attempt{Round: 602, Turn: longEvery, Returned: only(2)}
-			if wait := p.Wait(long); wait > 10*second {
-				t.Fatalf("after return %d a liar gets %v", partition, wait)
-			}
-			p.Ended(long, TimedOut)
+	p := newPatience(4)
+	for partition := 1; partition <= 2; partition++ {
+		for turn := range 600 {
+			p.Ended(Attempt{Round: 2 + turn, Turn: 1, Proposer: turn % 4, Lasted: second}, TimedOut)
 		}
-	})
+		long := Attempt{Round: 602, Turn: longEvery, Returned: only(2)}
+		if wait := p.Wait(long); wait > 10*second {
+			t.Fatalf("after return %d a liar gets %v", partition, wait)
+		}
+		p.Ended(long, TimedOut)
+	}
+}
+
+// Rounds need more than a curbed turn gets, and a liar feigns a return in every one.
+func TestFeignedReturnsLeaveTwoLongTurnsInThreeWhole(t *testing.T) {
+	const longTurns = 300
+	p, whole := newPatience(64), 0
+	p.troubledFor = 600 * second
+	for turn := range longTurns * longEvery {
+		a := Attempt{Round: 22 + turn, Turn: uint64(turn), Proposer: turn % 64, Lasted: second, Returned: only(2)}
+		if p.Wait(a) > curbedWait {
+			whole++
+		}
+		p.Ended(a, TimedOut)
+	}
+	if whole < longTurns*2/3 {
+		t.Errorf("%d of %d long turns were whole", whole, longTurns)
+	}
 }
