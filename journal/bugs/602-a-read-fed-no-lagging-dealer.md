@@ -1,0 +1,15 @@
+# 602. A read of an earlier block fed no dealer that lagged
+
+**Status: fixed.**
+
+**Found by.** An independent tester, a model, on real processes. It is in e4252846 too.
+
+**How it showed.** Two honest dealers of four were in the gateways' reach. One was cut off from the other nodes, and a few blocks behind. Reads failed for as long as they were tried, unless the trade was in the last block. A failed look-up of any ID cured that.
+
+**Cause.** A gateway sends lagging dealers its recent blocks after a question that they could not answer. For reads it did so only along with the offer of its last block.
+
+**Fix.** Every read that gets too few answers sets that off.
+
+**Cost.** Such reads now bring a small question to each dealer, at the pace and within the budget that look-ups had, and only while the ledger has stood still for 3 s.
+
+**Tests.** `TestAReadOfAnyBlockHasTheGatewayFeedADealerThatLags` fails without the fix. So does the tester's case with no handover, which passes with it.
