@@ -30,7 +30,7 @@ func (k *Keeper) dropBeneath(s *ledger.State, sitting uint64) error {
 			o.voidAt = s.Tip.Height
 		case s.Tip.Height > o.voidAt:
 			delete(k.beneath, epoch)
-			if err := k.Sentry.drop(epoch); err != nil {
+			if err := k.Sentry.drop(epoch, o.attempt); err != nil {
 				return fmt.Errorf("erasing unused keys from the full disk: %w", err)
 			}
 		}

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/keyring"
 )
 
 // A hanging volume does not even list a folder, once it hangs.
@@ -155,4 +156,44 @@ func TestANodeThatHangsAfterItsOfferLosesThoseKeysWithTheirEpoch(t *testing.T) {
 			t.Error("it keeps the keys of an epoch that is over")
 		}
 	})
+}
+
+// The data folder is old, and has an offer that lapsed. The key's volume, with the keys that were seated later, answers late.
+func TestALapsedOfferOnOneVolumeTakesNoOtherKeysWithIt(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Handover()
+	id := l.State.Committee.Seats[0].Key
+	file := func(progress uint64, k handover.Secrets) []byte {
+		return (&handover.Saved{Ledger: l.Genesis.ID(), Identity: id, Progress: progress, Secrets: []*handover.Secrets{&k}}).Marshal()
+	}
+	bubble.Test(t, func(t *testing.T) {
+		mem, twin := disktest.NewMem(), keyring.TwinPath("/keys/key", 2)
+		if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"),
+			disk.Replace(mem, "/data/secrets-2", file(1, handover.Secrets{Epoch: 2, Attempt: 1})),
+			disk.Replace(mem, twin, file(2, handover.Secrets{Epoch: 2, Attempt: 2, Seated: true, Signing: l.Keys(0).Signing.Seed()})),
+		); err != nil {
+			t.Fatal(err)
+		}
+		keys := lateVolume{mem, time.Now().Add(6 * time.Second)}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		NewSentry(Config{
+			Genesis: l.Genesis, ID: id, Network: honestNetwork{Ledger: l}, Log: slog.New(slog.DiscardHandler),
+			Files: Files{FS: mem, Dir: "/data", KeyFS: keys, Key: "/keys/key"},
+		}, nil).Run(ctx)
+		if lapsed, seated := disk.Verify(mem, "/data/secrets-2"), disk.Verify(mem, twin); lapsed == nil || seated != nil {
+			t.Errorf("reading the lapsed keys gives %v, and the seated ones %v", lapsed, seated)
+		}
+	})
+}
+
+// A lateVolume lists no folder before a time.
+type lateVolume struct {
+	disk.FS
+	answers time.Time
+}
+
+func (v lateVolume) List(dir string) ([]string, error) {
+	time.Sleep(time.Until(v.answers))
+	return v.FS.List(dir)
 }

@@ -26,6 +26,8 @@ func bidOf(k *handover.Secrets) bid {
 	return bid{k.Epoch, k.Attempt, k.Seat, key.Public()}
 }
 
+func (o bid) is(k *handover.Secrets) bool { return !k.Seated && bidOf(k) == o }
+
 // lapsedBy reports whether a node says that the attempt is over, and the committee before it still sits.
 func (o bid) lapsedBy(s *remote.StatusReply) bool {
 	p := s.Progress
@@ -81,13 +83,17 @@ func (s *Sentry) void(o bid) {
 	s.c.Log.Info("an attempt at a handover has lapsed, so its keys go before this node has caught up", "epoch", o.epoch, "attempt", o.attempt)
 	k := s.keeper
 	if k != nil {
-		k.inMemory(func() { k.participant.Void(o.attempt) })
+		var held bool
+		k.inMemory(func() {
+			held = k.participant.Holds(o.epoch, o.attempt)
+			k.participant.Void(o.attempt)
+		})
 		k.show()
-		if !s.runs { // one that runs saves the change, and may by now have other keys for that epoch
-			s.report(k.ring.Drop(o.epoch))
+		if held && !s.runs { // one that runs saves the change, and may by now have other keys for that epoch
+			s.report(k.ring.Drop(o.epoch, o.is))
 		}
 	}
 	if k == nil || k.Volatile {
-		s.report(newKeeper(s.c).ring.Drop(o.epoch))
+		s.report(newKeeper(s.c).ring.Drop(o.epoch, o.is))
 	}
 }

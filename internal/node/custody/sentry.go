@@ -183,10 +183,10 @@ func (s *Sentry) Erase(sitting uint64) error {
 	return errors.Join(err, beneath.ring.Retire(sitting), wiping(beneath.destroyFoundingKey))
 }
 
-// drop erases from the real disks what a volatile Keeper found there for an epoch.
-func (s *Sentry) drop(epoch uint64) error {
+// drop erases from the real disks what a volatile Keeper found there for an attempt.
+func (s *Sentry) drop(epoch, attempt uint64) error {
 	defer s.lock()()
-	return newKeeper(s.c).ring.Drop(epoch)
+	return newKeeper(s.c).ring.Drop(epoch, func(k *handover.Secrets) bool { return !k.Seated && k.Attempt <= attempt })
 }
 
 // watch notes which Keeper is open, and whether it runs.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -39,7 +40,7 @@ type Ring struct {
 // New returns the keyring in a place.
 func New(place Place) *Ring {
 	return &Ring{
-		place: place, memory: memory{held: map[uint64][]byte{}, lent: map[*[]byte]uint64{}},
+		place: place, memory: memory{held: map[uint64][]byte{}, known: map[uint64]uint64{}, lent: map[*[]byte]uint64{}},
 		lost: map[uint64]bool{}, stale: map[string]bool{}, former: map[uint64]bool{},
 	}
 }
@@ -79,7 +80,7 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 			}
 		}
 	}
-	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }); err != nil {
+	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }, r.memory.lacks); err != nil {
 		return nil, nil, err
 	}
 	return join(parts), lost, nil
@@ -231,7 +232,7 @@ func (r *Ring) Mend() (mended []string, err error) {
 		err = errors.Join(err, r.dropFormerTwin(epoch))
 	}
 	if r.Away != nil { // a volume may have come back
-		err = errors.Join(err, r.remove(r.memory.retired()))
+		err = errors.Join(err, r.remove(r.memory.retired(), nil))
 	}
 	return mended, err
 }
@@ -250,7 +251,7 @@ func (r *Ring) dropFormerTwin(epoch uint64) error {
 func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err error) {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if intact && !r.stale[f.path] || !r.memory.holds(epoch) {
+	if intact && !r.stale[f.path] || !r.memory.holds(epoch) || r.spares(f, epoch, r.memory.lacks) {
 		return false, nil
 	}
 	if err := r.writeTo(f, epoch); err != nil {
@@ -261,6 +262,7 @@ func (r *Ring) mendFile(epoch uint64, f file, intact bool) (rewritten bool, err 
 }
 
 // Save durably replaces what the keyring holds, but never brings back a retired epoch.
+// Secrets that it has never loaded stay until their epoch retires, since they may be the only copy of a share.
 func (r *Ring) Save(saved []byte) error { return r.Take(saved)() }
 
 // Take is the part of Save that needs no disk, after which the caller can clear saved.
@@ -276,7 +278,7 @@ func (r *Ring) Take(saved []byte) (finish func() error) {
 	return func() error {
 		r.saving.Lock()
 		defer r.saving.Unlock()
-		if err := r.remove(func(epoch uint64) bool { return !slices.Contains(epochs, epoch) && !r.lost[epoch] }); err != nil {
+		if err := r.remove(func(epoch uint64) bool { return !slices.Contains(epochs, epoch) && !r.lost[epoch] }, r.memory.lacks); err != nil {
 			return err
 		}
 		for _, epoch := range changed {
@@ -340,26 +342,46 @@ func (r *Ring) Retire(first uint64) error {
 	retired := func(epoch uint64) bool { return epoch < first }
 	for !r.saving.TryLock() {
 		// More than once, since that Save may yet write a draft.
-		if _, err := r.blank(retired); err != nil {
+		if _, err := r.blank(retired, nil); err != nil {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
 	defer r.saving.Unlock()
-	return r.remove(retired)
+	return r.remove(retired, nil)
 }
 
-// Drop durably erases one epoch's files. Unlike a retired epoch, it may be saved again.
-func (r *Ring) Drop(epoch uint64) error {
+// Drop durably erases those of an epoch's files that hold only void secrets. Unlike a retired epoch, it may be saved again.
+func (r *Ring) Drop(epoch uint64, void func(*handover.Secrets) bool) error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	return r.remove(func(other uint64) bool { return other == epoch })
+	return r.remove(func(other uint64) bool { return other == epoch }, func(_ uint64, part *handover.Saved) bool {
+		return slices.ContainsFunc(part.Secrets, func(k *handover.Secrets) bool { return !void(k) })
+	})
 }
 
-// remove erases some epochs' files. The caller holds r.saving.
-func (r *Ring) remove(doomed func(epoch uint64) bool) error {
+// A need says whether what is found in one of an epoch's files may still be needed.
+type need func(epoch uint64, part *handover.Saved) bool
+
+// spares judges each file by itself, because the two volumes may be of different ages. A retired epoch's is not read.
+func (r *Ring) spares(f file, epoch uint64, needed need) (spared bool) {
+	if needed == nil || epoch == noEpoch || r.memory.retired()(epoch) {
+		return false
+	}
+	wipe.Stack[wipe.Medium](func() {
+		data, err := disk.Read(f.fs, f.path)
+		defer clear(data)
+		var part handover.Saved
+		defer erasePart(&part)
+		spared = err == nil && wire.Unmarshal(data, &part) == nil && needed(epoch, &part)
+	})
+	return spared
+}
+
+// remove erases some epochs' files, but for those that are needed. The caller holds r.saving.
+func (r *Ring) remove(doomed func(epoch uint64) bool, needed need) error {
 	r.memory.erase(doomed)
-	files, err := r.blank(doomed)
+	files, err := r.blank(doomed, needed)
 	maps.DeleteFunc(r.lost, func(epoch uint64, _ bool) bool { return doomed(epoch) })
 	for _, f := range files {
 		err = errors.Join(err, r.shred(f))
@@ -388,12 +410,12 @@ func notOverwritten(err error) bool { return errors.Is(err, disk.ErrNotErased) |
 
 // blank overwrites some epochs' files with no sync, and all at once, so that none waits for another.
 // It leaves it to shred to deal with a file that the disk will not overwrite.
-func (r *Ring) blank(doomed func(epoch uint64) bool) ([]file, error) {
+func (r *Ring) blank(doomed func(epoch uint64) bool, needed need) ([]file, error) {
 	var files [2][]file
 	var sides errgroup.Group
 	for i, side := range r.place.Sides() { // even a listing of one may hang
 		sides.Go(func() (err error) {
-			files[i], err = side.blank(doomed)
+			files[i], err = side.blank(doomed, func(f file, epoch uint64) bool { return r.spares(f, epoch, needed) })
 			return err
 		})
 	}
@@ -401,7 +423,7 @@ func (r *Ring) blank(doomed func(epoch uint64) bool) ([]file, error) {
 	return slices.Concat(files[:]...), err
 }
 
-func (p Place) blank(doomed func(epoch uint64) bool) (files []file, err error) {
+func (p Place) blank(doomed func(epoch uint64) bool, spared func(f file, epoch uint64) bool) (files []file, err error) {
 	epochs, err := p.epochs()
 	var writes errgroup.Group
 	for _, epoch := range epochs {
@@ -409,6 +431,9 @@ func (p Place) blank(doomed func(epoch uint64) bool) (files []file, err error) {
 			continue
 		}
 		for _, f := range p.copiesOf(epoch) {
+			if spared(f, epoch) {
+				continue
+			}
 			// The draft comes first, or a rename could slip between the two.
 			files = append(files, f.draft(), f)
 			writes.Go(func() error { return errors.Join(f.draft().blank(), f.blank()) })

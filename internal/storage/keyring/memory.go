@@ -16,6 +16,7 @@ type memory struct {
 	mu    sync.Mutex
 	first uint64             // the epochs before it are retired
 	held  map[uint64][]byte  // what each epoch's files should contain
+	known map[uint64]uint64  // the latest Progress that has been held of each epoch, until that retires
 	lent  map[*[]byte]uint64 // the copies that are being written, with their epochs
 }
 
@@ -28,7 +29,16 @@ func (m *memory) hold(epoch uint64, part *handover.Saved) (changed bool) {
 	}
 	clear(m.held[epoch])
 	m.held[epoch] = part.Marshal()
+	m.known[epoch] = max(m.known[epoch], part.Progress)
 	return true
+}
+
+// lacks reports whether a part of an epoch is later than any that has been held, as on a volume that was mounted after the start.
+func (m *memory) lacks(epoch uint64, part *handover.Saved) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	progress, known := m.known[epoch]
+	return !known || part.Progress > progress
 }
 
 // epochs returns those that are held, in rising order.
@@ -64,6 +74,7 @@ func (m *memory) writeTo(f file, epoch uint64) error {
 func (m *memory) retire(first uint64) {
 	m.mu.Lock()
 	m.first = max(m.first, first)
+	maps.DeleteFunc(m.known, func(epoch, _ uint64) bool { return epoch < first })
 	m.mu.Unlock()
 	m.erase(m.retired())
 }
