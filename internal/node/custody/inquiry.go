@@ -179,7 +179,7 @@ func (q *inquiry) ask(from remote.Node) error {
 // thief must also outnumber the honest nodes that are in reach.
 func (q *inquiry) longOver(ctx context.Context, from remote.Node) bool {
 	g := q.sentry.c.Genesis
-	if proved, _ := q.witnesses.Load(from.Addr.Address); proved == true {
+	if proved, _ := q.witnesses.Load(from.Addr.Address); proved == true || !q.isListed(from.Addr.Address) {
 		return false
 	}
 	latest, err := follow.Latest(ctx, from, ledger.NewHintVerifier(g))
@@ -192,4 +192,13 @@ func (q *inquiry) longOver(ctx context.Context, from remote.Node) bool {
 		count[proved]++
 	}
 	return count[true] >= g.Size().Threshold() && count[true] > count[false]
+}
+
+// isListed reports whether an address is known other than by the chain key, whose thief can name any number of dealers.
+func (q *inquiry) isListed(address string) bool {
+	nodes := slices.Concat(q.sentry.c.Genesis.Pools...)
+	if q.ward != nil {
+		nodes = append(nodes, slices.Concat(q.ward.State().Registry.Pools...)...)
+	}
+	return slices.Contains(q.sentry.seeds, address) || slices.ContainsFunc(nodes, func(n committee.Node) bool { return n.Address == address })
 }

@@ -3,8 +3,10 @@ package custody
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +32,7 @@ const won = 5
 
 // A story is what a node tells the winner. What it leaves out comes from the ledger, up to the epoch that sits.
 type story struct {
+	silent    bool
 	sits      uint64
 	claims    remote.StatusReply
 	forged    map[uint64]*ledger.ProvenCommittee // by the epoch that is asked for
@@ -51,6 +54,8 @@ func (n toldNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 	var epoch remote.Epoch
 	var stretch ledger.Stretch
 	switch {
+	case s.silent:
+		return nil, code.Unavailable.Errorf("no answer")
 	case m == remote.Status && to.Holds != sign.PublicKey{} && !slices.Contains(s.voters, to.Holds):
 		return nil, code.Unauthenticated.Errorf("not that voter")
 	case m == remote.Status:
@@ -77,8 +82,9 @@ func (n toldNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 // A winner is a node that lags from its offer on, and the ledger as it may go on for two more epochs.
 type winner struct {
 	*ledgertest.Ledger
-	saved handover.Saved
-	seen  *ledger.State
+	saved   handover.Saved
+	seen    *ledger.State
+	heardOf []committee.Node // later dealers, on the word of the chain key
 }
 
 func newWinner(t *testing.T) winner {
@@ -108,7 +114,7 @@ func (w winner) keeps(t *testing.T, at func(address string) story) (kept bool) {
 		}, nil)
 		if w.seen != nil {
 			s.ward.Store(&Ward{
-				Lagging: func() []committee.Node { return w.seen.Committee.Nodes() }, State: func() *ledger.State { return w.seen },
+				Lagging: func() []committee.Node { return append(w.seen.Committee.Nodes(), w.heardOf...) }, State: func() *ledger.State { return w.seen },
 				Hung: func() bool { return false }, Succeeded: func(uint64) {},
 			})
 		}
@@ -150,7 +156,7 @@ func TestNoLiarHasALaggingWinnersKeysErased(t *testing.T) {
 			sits: won, claims: lapsed, forged: committees{won - 1: outgoing}, voters: outgoing.SigningKeys(), overshoot: true}},
 	} {
 		for stage, seen := range map[string]*ledger.State{"starting": nil, "running": w.seen} {
-			w := winner{w.Ledger, w.saved, seen}
+			w := winner{Ledger: w.Ledger, saved: w.saved, seen: seen}
 			if kept := w.keeps(t, func(string) story { return c.story }); kept == c.erased {
 				t.Errorf("%s: a %s winner keeps its keys: %t", name, stage, kept)
 			}
@@ -188,7 +194,7 @@ func TestAForgedCommitteePutsOffNoErasure(t *testing.T) {
 func TestAFewNodesWithTheChainKeyDoNotOutweighTheRest(t *testing.T) {
 	w := newWinner(t)
 	honest := story{sits: won, claims: ahead(won)}
-	lie := story{sits: won, claims: ahead(won + 2), forged: map[uint64]*ledger.ProvenCommittee{remote.LatestEpoch: w.Forge(won + 2)}}
+	lie := w.longOverLie()
 	var mu sync.Mutex
 	var asked []string
 	if !w.keeps(t, func(address string) story {
@@ -204,4 +210,25 @@ func TestAFewNodesWithTheChainKeyDoNotOutweighTheRest(t *testing.T) {
 	}) {
 		t.Error("it has erased the keys of the sitting epoch")
 	}
+}
+
+// The thief's committee is the latest that the node has heard of, and has the thief's own addresses. No honest node answers yet.
+func TestDealersThatAThiefHasNamedAreNoWitnesses(t *testing.T) {
+	w := newWinner(t)
+	lie := w.longOverLie()
+	for port := range 7 {
+		w.heardOf = append(w.heardOf, committee.Node{Address: fmt.Sprint("thief:", port)})
+	}
+	if !w.keeps(t, func(address string) story {
+		if strings.HasPrefix(address, "thief:") {
+			return lie
+		}
+		return story{silent: true}
+	}) {
+		t.Error("it has erased the keys of the sitting epoch")
+	}
+}
+
+func (w winner) longOverLie() story {
+	return story{sits: won, claims: ahead(won + 2), forged: map[uint64]*ledger.ProvenCommittee{remote.LatestEpoch: w.Forge(won + 2)}}
 }
