@@ -204,13 +204,17 @@ func (p *Participant) voteWithNodeKey(t *tenure, voting sign.PublicKey) {
 	if i < 0 {
 		return
 	}
+	recovered := slices.Contains(p.key.Recovered, keys[i])
 	if p.key.Voted < t.epoch {
 		// A reset does not know that the node has voted, but the epoch's secrets do.
-		voted := t.secrets != nil && slices.Contains(p.key.Recovered, keys[i])
+		voted := t.secrets != nil && recovered
 		p.key.Voted, p.keyDirty, p.out.NewlySeated = t.epoch, true, !voted
 	}
 	if t.secrets == nil {
 		t.secrets = &Secrets{Epoch: t.epoch, Seat: t.seat, Seated: true, Late: true, Position: p.key.Position, Signing: keys[i].Seed()}
+		if recovered { // the key is older than the reset, so the node asks for a renewal
+			t.secrets.Position = ratchet.Position{}
+		}
 		t.secrets.Resharing = group.RandomScalar(p.rand)
 		mustRead(p.rand, t.secrets.Storage[:])
 		p.saved.Secrets, p.dirty = append(p.saved.Secrets, t.secrets), true

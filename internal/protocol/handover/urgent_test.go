@@ -163,3 +163,21 @@ func TestAnEarlierBuildLearnsThatItIsTooOldForAnUrge(t *testing.T) {
 		}
 	})
 }
+
+// The draw makes the lost key the seat's voting key, and the reset brings that key back. A thief may have it too.
+func TestAResetAfterADrawRetiresTheLostKey(t *testing.T) {
+	m := foundedAsShipped(t, 4, escrowVersion, 0)
+	nd := m.dealer(0)
+	nd.disturbed = true
+	m.restore(nd, snapshot{nd.disk(), nd.noKeyFile()})
+	m.call = true
+	m.untilEpoch(2, 20_000)
+	m.run(1_000)
+	lost := m.head().sitting.Seats[0].Signing
+	if err := m.takeReset(nd, m.resetWithSpare(nd)); err != nil {
+		t.Fatal(err)
+	}
+	if m.run(20_000); m.head().sitting.Seats[0].Signing == lost {
+		t.Error("the seat still votes by the lost key")
+	}
+}
