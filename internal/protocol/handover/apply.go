@@ -40,9 +40,9 @@ func (s *State) Apply(note []byte, env Env) error {
 
 // Screen is Apply without its cryptography and its effect: a cheap way to learn
 // that a waiting note is stale or early. It does not show that a note is genuine.
-// It is for new blocks, so it also refuses what CheckRetired does.
+// It is for new blocks, so it also refuses what CheckRetired and CheckUrge do.
 func (s *State) Screen(note []byte) error {
-	if err := s.CheckRetired(note); err != nil {
+	if err := cmp.Or(s.CheckRetired(note), s.CheckUrge(note)); err != nil {
 		return err
 	}
 	_, err := s.screen(note)

@@ -56,6 +56,14 @@ func (s *State) unspent() (r reasons) {
 // that saw the founding with an earlier build does not know what that allowed.
 func (s *State) takesUrges() bool { return s.allowed >= committee.UrgentVersion }
 
+// CheckUrge returns code.Replayed for an urge that no new block may have.
+func (s *State) CheckUrge(note []byte) error {
+	if !s.takesUrges() && IsUrge(note) {
+		return code.Replayed.Errorf("an urgent renewal needs version %d, which the authority does not allow", committee.UrgentVersion)
+	}
+	return nil
+}
+
 func (s *State) applyUrge(env Env) error {
 	r := s.unspent()
 	if r == (reasons{}) || s.tickDue(env) {

@@ -27,9 +27,6 @@ func (s *State) CheckRetired(note []byte) error {
 	if kind := n.Body.kind(); !s.dealsEverySeat() && (kind == kindAsk || kind == kindUnreachable) {
 		return code.Replayed.Errorf("a ledger of version 1 takes no new %s; allow version 2, or call a round", n.Kind())
 	}
-	if n.Body.kind() == kindUrge && !s.takesUrges() {
-		return code.Replayed.Errorf("an urgent renewal needs version %d, which the authority does not allow", committee.UrgentVersion)
-	}
 	if rekey, ok := n.Body.(*Rekey); ok && s.seatsOldBuild(rekey) {
 		return code.Replayed.Errorf("%v offers keys from a build of version 1, which cannot vote beside this one; upgrade it", rekey.Node)
 	}
