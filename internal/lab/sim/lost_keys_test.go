@@ -50,28 +50,33 @@ func loseKeyFile(t *testing.T, handOver func(r *handoverRig, liar *Process)) {
 		time.Sleep(5 * time.Second)
 		liar.Crash()
 
-		operator, err := config.LoadKey(r.OperatorFolder(victim.Process).KeyPath())
-		must(t, err)
-		now := time.Now()
-		reset := ratchet.Reset(r.Genesis.ID(), victim.Key, uint64(now.Unix()), uint64(now.Add(time.Hour).UnixMilli()), operator, rand.Reader)
-		spare, err := disk.Read(victim.running.Load().disk, filepath.Join(r.DataDir(victim.Process), keyring.SpareName))
-		must(t, err)
-		must(t, reset.Recover(r.Genesis.ID(), operator, spare))
-		must(t, keyring.SaveKeyFile(victim.running.Load().disk, path+keyring.ResetSuffix, reset.Marshal()))
-		note := wire.Marshal(&ledger.Note{Handover: (&handover.Rekey{Note: reset.Pending.Note}).Encode()})
-		for range 600 {
-			for _, p := range r.Nodes() { // as a gateway relays it
-				_, _ = probe{process: p}.Call(r.Context(), peer.Addr{}, remote.Post, note)
-			}
-			time.Sleep(time.Second)
-			if s := victim.Status(); s.CaughtUp && !s.LockedOut {
-				break
-			}
-		}
+		r.reset(victim)
 		if err := r.save(time.Minute); err != nil {
 			t.Errorf("ten minutes after the reset nothing is saved: %v\n%s", err, r.describe())
 		}
 	})
+}
+
+// reset has a node's operator reset it, and waits up to ten minutes for the alarm to end.
+func (r *handoverRig) reset(victim *Process) {
+	operator, err := config.LoadKey(r.OperatorFolder(victim.Process).KeyPath())
+	must(r.t, err)
+	now := time.Now()
+	reset := ratchet.Reset(r.Genesis.ID(), victim.Key, uint64(now.Unix()), uint64(now.Add(time.Hour).UnixMilli()), operator, rand.Reader)
+	spare, err := disk.Read(victim.running.Load().disk, filepath.Join(r.DataDir(victim.Process), keyring.SpareName))
+	must(r.t, err)
+	must(r.t, reset.Recover(r.Genesis.ID(), operator, spare))
+	must(r.t, keyring.SaveKeyFile(victim.running.Load().disk, r.KeyPath(victim.Process)+keyring.ResetSuffix, reset.Marshal()))
+	note := wire.Marshal(&ledger.Note{Handover: (&handover.Rekey{Note: reset.Pending.Note}).Encode()})
+	for range 600 {
+		for _, p := range r.Nodes() { // as a gateway relays it
+			_, _ = probe{process: p}.Call(r.Context(), peer.Addr{}, remote.Post, note)
+		}
+		time.Sleep(time.Second)
+		if s := victim.Status(); s.CaughtUp && !s.LockedOut {
+			break
+		}
+	}
 }
 
 func TestADamagedSpareIsWrittenAgain(t *testing.T) {

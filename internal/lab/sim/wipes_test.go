@@ -77,7 +77,17 @@ func TestOneWipeInEachEpochLosesNoTrade(t *testing.T) {
 // leaves, and then takes and wipes another. Draws do not allow that, and renewals must not.
 func TestALiarThatAsksForRenewalsLosesNoOldTrade(t *testing.T) {
 	t.Parallel()
-	for name, byDraw := range map[string]bool{"control with draws": true, "renewals": false} {
+	for name, open := range map[string]func(r *handoverRig){
+		"control with draws": (*handoverRig).callRound,
+		"renewals":           func(r *handoverRig) { r.ask(r.Nodes()[0]) },
+		"urgent renewals": func(r *handoverRig) {
+			before := r.furthest().Status()
+			r.reset(r.Nodes()[before.Epoch]) // a seat has only one in a round
+			if !r.within(time.Minute, func() bool { return r.furthest().Status().Progress.Attempt > before.Progress.Attempt }) && before.Epoch == 1 {
+				r.t.Fatal("the reset opened no renewal")
+			}
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			withSlowRepairs(t, 4, func(r *handoverRig, held *atomic.Bool) {
 				first, second, slow := r.Nodes()[0], r.Nodes()[1], r.Nodes()[3]
@@ -92,11 +102,7 @@ func TestALiarThatAsksForRenewalsLosesNoOldTrade(t *testing.T) {
 				renew := func() bool {
 					time.Sleep(5 * time.Second)
 					epoch := r.furthest().Status().Epoch
-					if byDraw {
-						r.callRound()
-					} else {
-						r.ask(first)
-					}
+					open(r)
 					return r.newCommitteeSigns(epoch)
 				}
 				wipe := func(p *Process) {
