@@ -211,14 +211,15 @@ func areCaught(t *testing.T, flaws []flaw) {
 			index := overlay(t, f.edits)
 			for _, test := range strings.Fields(f.caughtBy) {
 				pkg, name, _ := strings.Cut(test, ".")
-				out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", index, "-run", "^"+name+"$", root+"/internal/"+pkg).CombinedOutput()
+				// On few cores, subtests that each wait out their patience would use up the test's ten minutes.
+				out, _ := exec.CommandContext(t.Context(), "go", "test", "-failfast", "-vet=off", "-overlay", index, "-run", "^"+name+"$", root+"/internal/"+pkg).CombinedOutput()
 				if !strings.Contains(string(out), "--- FAIL: "+name+" ") {
 					t.Errorf("%s did not fail:\n%s", test, out)
 					continue
 				}
 				lines := strings.Split(string(out), "\n")
 				why := slices.IndexFunc(lines, failure.MatchString)
-				t.Logf("%s (%d failed subtests): %s", test, strings.Count(string(out), "--- FAIL: "+name+"/"), strings.TrimSpace(lines[max(why, 0)]))
+				t.Logf("%s: %s", test, strings.TrimSpace(lines[max(why, 0)]))
 			}
 		})
 	}
