@@ -52,10 +52,18 @@ func (fo *follower) heedSentry() {
 		}
 		height = v.Tip.Height
 		if fo.caughtUp.Load() && !fo.writes.hung() && time.Since(replayed) > replayPause && (ahead == nil || ahead.Epoch <= v.Committee.Epoch) {
-			return nil
+			return fo.beyondItsPeers(v)
 		}
 		return fo.sources.latestDealers(v)
 	}
 	state := func() *ledger.State { return fo.now().State }
 	fo.sentry.Serve(fo.ctx, custody.Ward{Lagging: lagging, State: state, Hung: fo.writes.hung, Succeeded: fo.rotation.succeed})
+}
+
+// beyondItsPeers returns all nodes for a dealer that reaches no quorum, since its epoch can close unheard. Otherwise it returns nil.
+func (fo *follower) beyondItsPeers(v *view) []committee.Node {
+	if t := fo.rotation.term(v.Committee.Epoch); t != nil && t.reaches().Len() < v.Committee.Size().Quorum() {
+		return v.nodes
+	}
+	return nil
 }

@@ -4,12 +4,14 @@ package sim
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -84,18 +86,10 @@ func TestAnExDealerErasesBeforeItHasCaughtUp(t *testing.T) {
 func TestAnExDealerThatWasLongAwayNeedsNoOldBlockToErase(t *testing.T) {
 	t.Parallel()
 	var archived atomic.Bool
-	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
-		return withheld{links, func(m peer.Method) bool {
-			return p.Seat == 0 && archived.Load() && (m == remote.Blocks || m == remote.Block)
-		}}
-	}
-	Run(t, Options{Seats: 4, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+	Run(t, Options{Seats: 4, Wrap: withoutOldBlocks(&archived)}, func(t *testing.T, c *Cluster) {
 		r, away := newHandoverRig(t, c), c.Nodes()[0]
 		away.Crash()
-		for epoch := uint64(2); epoch <= 3; epoch++ {
-			r.callRound()
-			r.require("the next committee", func() bool { return r.furthest().Status().TipEpoch == epoch })
-		}
+		r.reachEpoch(3)
 		archived.Store(true)
 		away.Start()
 		if !r.keeps(away, 1) || !r.within(5*time.Second, func() bool { return !r.keeps(away, 1) }) {
@@ -157,4 +151,60 @@ func TestWinnersThatMissedTheClosingGetItFromTheGateway(t *testing.T) {
 		time.Sleep(time.Second)
 		r.mustServe(pair...)
 	})
+}
+
+// The dealer reaches every standby, and none of its peers.
+func TestADealerThatIsCutOffOnlyFromItsPeersErasesInTime(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4, Pool: 3}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		dealers := slices.DeleteFunc(slices.Clone(c.Nodes()), func(p *Process) bool { return !p.Status().Dealer })
+		deals := func(host netip.Addr) bool {
+			return slices.ContainsFunc(dealers, func(p *Process) bool { return p.IP == host })
+		}
+		apart := dealers[0]
+		c.Network.Cut(func(from, to netip.Addr) bool {
+			return (from == apart.IP || to == apart.IP) && deals(from) && deals(to)
+		})
+		time.Sleep(25 * time.Second)
+		r.callRound()
+		r.require("the next committee", func() bool { return r.furthest().Status().TipEpoch == 2 })
+		if !r.within(5*time.Second, func() bool { return !r.keeps(apart, 1) }) {
+			t.Error("it has its share 5 s after the next committee's first block")
+		}
+	})
+}
+
+func TestAnExDealerThatReturnsWithoutARestartNeedsNoOldBlockToErase(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 630, `it keeps its old secrets for a minute after its return`, func(t *testing.T) {
+		var archived atomic.Bool
+		Run(t, Options{Seats: 4, Wrap: withoutOldBlocks(&archived)}, func(t *testing.T, c *Cluster) {
+			r, away := newHandoverRig(t, c), c.Nodes()[0]
+			heal := c.Network.Cut(func(from, to netip.Addr) bool { return from == away.IP || to == away.IP })
+			r.reachEpoch(3)
+			archived.Store(true)
+			heal()
+			if !r.within(time.Minute, func() bool { return !r.keeps(away, 1) }) {
+				t.Error("it keeps its old secrets for a minute after its return")
+			}
+		})
+	})
+}
+
+// withoutOldBlocks gives the first seat no block while archived is set, as if those that it needs were in archives that are down.
+func withoutOldBlocks(archived *atomic.Bool) func(context.Context, *Process, peer.Network) peer.Network {
+	return func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		return withheld{links, func(m peer.Method) bool {
+			return p.Seat == 0 && archived.Load() && (m == remote.Blocks || m == remote.Block)
+		}}
+	}
+}
+
+// reachEpoch calls rounds until the committee of an epoch has sealed a block.
+func (r *handoverRig) reachEpoch(last uint64) {
+	for epoch := r.furthest().Status().Epoch + 1; epoch <= last; epoch++ {
+		r.callRound()
+		r.require("the next committee", func() bool { return r.furthest().Status().TipEpoch == epoch })
+	}
 }

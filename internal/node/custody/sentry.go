@@ -44,7 +44,7 @@ type Sentry struct {
 
 // A Ward is a running node, as its Sentry sees it. No function may wait.
 type Ward struct {
-	// Lagging returns the latest dealers that the node knows of, or nil if it is near the ledger's tip.
+	// Lagging returns whom to ask first, such as the latest dealers that the node knows of, or nil if it is near the ledger's tip.
 	Lagging func() []committee.Node
 	// State returns the ledger as far as the node has verified it.
 	State func() *ledger.State
