@@ -82,7 +82,7 @@ func (k *Keeper) probeKeyFolder() error {
 		return err
 	}
 	draft := target + disk.DraftSuffix
-	if err := disk.Blank(k.KeyFS, draft); err != nil {
+	if err := disk.ShredDraft(k.KeyFS, target); err != nil {
 		return err
 	}
 	f, err := k.KeyFS.OpenReadWrite(draft, disk.Category)

@@ -130,7 +130,7 @@ func Target(fsys FS, path string) (string, error) {
 func Replace(fsys FS, path string, data []byte) error {
 	buf := WithChecksum(data)
 	defer clear(buf)
-	return ReplaceRaw(fsys, path, buf)
+	return replace(fsys, path, buf, nil)
 }
 
 // WithChecksum returns a copy of data, as Replace writes it.
@@ -138,21 +138,40 @@ func WithChecksum(data []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(data)), Checksum(1, data)), data...)
 }
 
-// ReplaceRaw is Replace for contents that check themselves. It may change data.
+// ReplaceRaw is Replace for secrets, which check themselves. It may change data. Where the system allows,
+// the old bytes keep the draft's name until they are overwritten, so that [ShredDraft] finds them after a crash.
 func ReplaceRaw(fsys FS, path string, data []byte) error {
-	if err := replace(fsys, path, data); err != nil {
-		return fmt.Errorf("replacing %s: %w", path, err)
-	}
-	return nil
+	names, _ := fsys.(exchanger)
+	return replace(fsys, path, data, names)
 }
 
-func replace(fsys FS, path string, data []byte) error {
-	path, err := Target(fsys, path)
+// An exchanger swaps two files' names at a stroke, and reports whether it could.
+type exchanger interface{ exchange(a, b string) bool }
+
+// ShredDraft shreds what a crash has left under the name of a file's draft.
+// That may be the file itself until the folder is synced, as a loss of power would show.
+func ShredDraft(fsys FS, path string) error {
+	if _, err := fsys.Stat(path + DraftSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil {
+		return err
+	}
+	return Shred(fsys, path+DraftSuffix)
+}
+
+func replace(fsys FS, path string, data []byte, names exchanger) (err error) {
+	defer func(given string) {
+		if err != nil {
+			err = fmt.Errorf("replacing %s: %w", given, err)
+		}
+	}(path)
+	path, err = Target(fsys, path)
 	if err != nil {
 		return err
 	}
 	draft := path + DraftSuffix
-	if err := Shred(fsys, draft); err != nil {
+	if err := ShredDraft(fsys, path); err != nil {
 		return err
 	}
 	if err := writeDraft(fsys, draft, data); err != nil {
@@ -166,13 +185,20 @@ func replace(fsys FS, path string, data []byte) error {
 	if old != nil {
 		defer old.Close()
 	}
-	if err := fsys.Rename(draft, path); err != nil {
-		return err
+	exchanged := old != nil && names != nil && names.exchange(draft, path)
+	if !exchanged {
+		if err := fsys.Rename(draft, path); err != nil {
+			return err
+		}
 	}
 	if err := SyncDir(fsys, fsys.PathDir(path)); err != nil || old == nil {
 		return err
 	}
-	return notErased(errors.Join(overwrite(old), old.Sync()))
+	err = notErased(errors.Join(overwrite(old), old.Sync()))
+	if exchanged {
+		_ = fsys.Remove(draft) // one that stays or comes back goes with the next write
+	}
+	return err
 }
 
 // WriteAnew durably puts a new file at path, or where a symbolic link there leads.

@@ -1,0 +1,17 @@
+# 631. A kill left an epoch's keys in a device's free blocks
+
+**Status: fixed.**
+
+**Found by.** An independent tester, a model, on real processes, with a control. e4252846 has the same code.
+
+**How it showed.** A dealer was killed as it took its seat. Three handovers later its ext4 volume still had that epoch's voting, delivery and re-sharing keys, and the last of those gives its share.
+
+**Cause.** A file of secrets was replaced by a rename, and the old one was overwritten through an open descriptor once the folder was synced. A kill during that sync freed its blocks as they were.
+
+**Fix.** The two files exchange their names, so the old one is the draft until it is overwritten. Drafts were already shredded with their epoch, by the next write, or for the key file at the next start. The folder is now synced first, since a loss of power could undo the exchange.
+
+Only Linux has that call, and NFS lacks it. There the rename stays. Flash and file systems that copy on write keep old blocks in any case.
+
+**Cost.** One more removal for each write of a secret, with no sync.
+
+**Tests.** `TestTheNextWriteErasesWhatAKillLeftOfAReplacedSecret` failed before the fix. Simulated disks do not exchange, so no test cuts the power across one.
