@@ -122,7 +122,7 @@ func TestAnErasureGoesBeforeTheNewTerm(t *testing.T) {
 		return disktest.Intercept(disk.OS, func(op, path string, do func() error) error {
 			switch epoch := ending.Load(); {
 			case p != victim || op != "sync" || epoch == 0:
-			case strings.Contains(path, keyring.Prefix):
+			case strings.Contains(filepath.Base(path), keyring.Prefix):
 				// The save of its new shares lasts until the others have signed a block.
 				for follow.Sleep(c.ctx, 10*time.Millisecond) {
 					s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
