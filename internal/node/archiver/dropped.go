@@ -46,6 +46,16 @@ func (a *Archiver) dropped(l *loop, r *volume.Record, k volume.Kind, mayFetch bo
 	return &droppedSource{firstOrdered: firstOrdered{a.Store}, archiver: a, reader: a.Reader.Without(a.awaySites()), loop: l, record: r, kind: k, mayFetch: mayFetch}
 }
 
+// errUnread marks a failure of the node's own archives, which says nothing about what the other seats have.
+var errUnread = errors.New("it waits for the common file")
+
+func unread(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUnread, err)
+}
+
 func (s *droppedSource) fetchesBlocks() bool { return s.mayFetch && s.kind < 0 }
 
 func (s *droppedSource) Block(height uint64) (_ *ledger.Block, err error) {
@@ -59,7 +69,7 @@ func (s *droppedSource) Block(height uint64) (_ *ledger.Block, err error) {
 		}
 		s.block, err = read(s.loop.ctx, height)
 		if err == nil || !s.fetchesBlocks() {
-			return s.block, err
+			return s.block, unread(err)
 		}
 		s.lost = true
 	}
@@ -119,7 +129,7 @@ func (s *droppedSource) Manifest(height uint64, id batch.ID) (*batch.Manifest, e
 		first, _ := s.FirstOrdered(id) // without it the read fails
 		m, err := s.reader.Manifest(s.loop.ctx, first, id)
 		if err == nil || !s.fetchesBlocks() {
-			return m, err
+			return m, unread(err)
 		}
 		s.lost = true
 	}
@@ -202,7 +212,7 @@ func (s *droppedSource) fetchBundles(height uint64) error {
 	for ; height <= s.record.LastHeight && len(ids) < batchesPerFetch; height++ {
 		b, err := s.reader.Unsealed(s.loop.ctx, height)
 		if err != nil {
-			return err
+			return unread(err)
 		}
 		fresh, err := volume.NewBatches(s, b)
 		if err != nil {

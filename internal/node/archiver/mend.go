@@ -146,7 +146,10 @@ func (m *mender) mend(f *fileState) error {
 	switch {
 	case f.failures > failures:
 		m.pauseAfter(f)
-		_, unsupplied := errors.AsType[sourceError](err)
+		source, unsupplied := errors.AsType[sourceError](err)
+		if errors.Is(source.cause, errUnread) {
+			break
+		}
 		m.change(f.Site, func(s *stock) { s.refusing = !unsupplied })
 		m.noteSearch(f.File, unsupplied && m.Host.CaughtUp())
 	case f.puts > puts:

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -144,6 +146,31 @@ func TestTheLogNamesOnlyAVolumeThatWasSoughtInVain(t *testing.T) {
 		named := slices.Compact(regexp.MustCompile(`positions_of_lost_volumes=.*`).FindAllString(log.String(), -1))
 		if want := "positions_of_lost_volumes=" + m.positions(0).String(); !slices.Equal(named, []string{want}) {
 			t.Errorf("the log has %q, and not only %s", named, want)
+		}
+	})
+}
+
+// A seat's file is made by way of the common one. If that has decayed unnoticed, no other node has failed to supply anything.
+func TestADecayedCommonFileIsNotTakenForALossEverywhere(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		b := newBucket()
+		m := r.settled(b)
+		m.stop()
+		b.copies[m.catalogue.At(2).Name(r.Genesis.ID(), volume.Common)][0][100] ^= 1
+		delete(b.copies, m.catalogue.At(2).Name(r.Genesis.ID(), 0))
+		var log strings.Builder
+		m = r.openMarked(m.fsys, 0, m.Verified(), b)
+		m.Log = slog.New(slog.NewTextHandler(&log, nil))
+
+		// The mender runs alone, since the survey of a large archive reads only the tables of most files.
+		m.change(m.Reader.Sites[0], func(s *stock) { s.unsafe = nil })
+		m.noteLoss(cold.File{Site: m.Reader.Sites[0], Volume: 2})
+		ctx, cancel := context.WithTimeout(t.Context(), settle)
+		defer cancel()
+		m.mendVolumes(ctx)
+		m.wantWhole()
+		if named := regexp.MustCompile(`positions_of_lost_volumes=.*`).FindString(log.String()); named != "" {
+			t.Errorf("every other node has the volume, and the log has %s", named)
 		}
 	})
 }
