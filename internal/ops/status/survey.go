@@ -108,7 +108,7 @@ func (o *Observer) Survey(ctx context.Context) (*Survey, error) {
 	if errors.Is(err, code.TooOld) {
 		return nil, err
 	} else if err != nil {
-		return nil, code.Unavailable.Errorf("no node of genesis proves a block; check that they run, and can be reached from here, or name another with --seed")
+		return nil, code.Unavailable.Errorf("the state of the ledger is unknown: no node of genesis proves a block; check that they run, and can be reached from here, or name another with --seed")
 	}
 	s := &Survey{Tip: *tip, Registry: o.registry.Load()}
 	if s.Registry == nil || s.Registry.Digest() != s.Header.Registry {

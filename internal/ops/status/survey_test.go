@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -247,4 +248,23 @@ func TestASurveyWorksOverANarrowLink(t *testing.T) {
 	}
 	t.Run("8000 kbit", func(t *testing.T) { survey(t, 8000) })
 	t.Run("500 kbit", func(t *testing.T) { survey(t, 500) })
+}
+
+// In a deadNetwork every call fails.
+type deadNetwork struct{ scriptedNetwork }
+
+func (*deadNetwork) Call(context.Context, peer.Addr, peer.Method, []byte) ([]byte, error) {
+	return nil, code.Unavailable
+}
+
+// Other nodes than those of genesis may be saving trades, so their silence too leaves the state unknown.
+func TestTheStateIsUnknownWhenNoNodeOfGenesisAnswers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := ledgertest.New(t, 4)
+		o := &Observer{Genesis: l.Genesis, links: new(deadNetwork), verifier: ledger.NewVerifier(l.Genesis)}
+		_, err := o.Ledger(t.Context())
+		if code.Of(err) != code.Unavailable || !strings.Contains(err.Error(), "the state of the ledger is unknown") {
+			t.Errorf("it ends as: %v", err)
+		}
+	})
 }
