@@ -59,14 +59,16 @@ func (t *term) readClocks() (readings []agenda.Reading) {
 			continue
 		}
 		asking.Go(func() {
-			asked := time.Now()
+			r := agenda.Reading{Asked: time.Now()}
 			said, err := other.Clock(ctx)
-			if err != nil {
+			if err == nil {
+				r.Said, r.Heard = time.UnixMilli(int64(said.TimeMs)), time.Now()
+			} else if ctx.Err() != nil || !other.Up() {
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			readings = append(readings, agenda.Reading{Said: time.UnixMilli(int64(said.TimeMs)), Asked: asked, Heard: time.Now()})
+			readings = append(readings, r)
 		})
 	}
 	asking.Wait()

@@ -8,13 +8,16 @@ import (
 const (
 	// leastCorrection leaves alone every clock whose dates the other dealers take.
 	leastCorrection = ClockSlack / 2
-	// maxCorrection covers a wrong time zone. It bounds the harm if most of the dealers that answer are liars or have wrong clocks.
+	// smallCorrection is the most that fewer than half of the seats can bring about. A ledger that they date ahead is soon right again.
+	smallCorrection = 5 * time.Minute
+	// maxCorrection covers a wrong time zone. It bounds the harm if half of the seats are liars or have wrong clocks.
 	maxCorrection = 24 * time.Hour
 	// leastStep is by how much the wall clock must leave the monotonic one to count as having been set.
 	leastStep = time.Second
 )
 
 // A Reading is another dealer's word for the time, and when this dealer asked for it and heard it.
+// Said is zero if that dealer refused to tell, as builds up to e4252846 do. It then counts as agreeing.
 type Reading struct{ Said, Asked, Heard time.Time }
 
 // A correction is what a dealer adds to its wall clock to date blocks and judge their dates. Beside f dead dealers, every
@@ -35,7 +38,7 @@ func (c correction) apply(now time.Time) time.Time {
 
 // CompareClocks takes one reading from each other dealer that has answered, and returns the correction now in force.
 // If they and this dealer are a quorum, its clock moves as far as more than half of them are ahead of it, or behind it.
-// One of those is honest, so the result lies between two honest clocks.
+// One of those is honest, so the result lies between two honest clocks. A large move takes half of all the seats.
 func (a *Agenda) CompareClocks(readings []Reading, now time.Time) time.Duration {
 	least, most := []time.Duration{0}, []time.Duration{0}
 	for _, r := range readings {
@@ -51,7 +54,12 @@ func (a *Agenda) CompareClocks(readings []Reading, now time.Time) time.Duration 
 	}
 	slices.Sort(least)
 	slices.Sort(most)
-	by := min(max(0, least[(len(least)-1)/2]), most[len(most)/2])
+	agreedBy := func(seats int) time.Duration { return min(max(0, least[len(least)-seats]), most[seats-1]) }
+	majority := len(least)/2 + 1
+	by := agreedBy(majority)
+	if by.Abs() > smallCorrection {
+		by = agreedBy(max(majority, (int(a.size)+1)/2))
+	}
 	if by.Abs() < leastCorrection {
 		by = 0
 	}

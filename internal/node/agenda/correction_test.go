@@ -48,12 +48,21 @@ func TestOnlyMostOfAQuorumMoveAClock(t *testing.T) {
 		{[]time.Duration{-900, -900, -100, 0, 0}, 0},
 		{[]time.Duration{900, 900, 100, 0}, 100},
 		{[]time.Duration{-900, -900, -100, 0}, -100},
+		{[]time.Duration{900, 900, 900, 0}, 0}, // three of seven
+		{[]time.Duration{900, 900, 900, 900}, 900},
 		{[]time.Duration{3, 3, 3, 3}, 0},
 		{[]time.Duration{week, week, week, 0}, 0},
 	} {
 		if got := New(7).CompareClocks(readingsOf(now, c.others...), now); got != c.want*time.Second {
 			t.Errorf("beside clocks that are %d s ahead, the correction is %v", c.others, got)
 		}
+	}
+}
+
+func TestDealersThatWillNotTellTheTimeCountAgainstACorrection(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	if by := New(7).CompareClocks(append(readingsOf(now, 100, 100, 100, 0), Reading{Asked: now}, Reading{Asked: now}), now); by != 0 {
+		t.Errorf("three clocks of seven move another by %v", by)
 	}
 }
 
