@@ -121,7 +121,7 @@ func TestATradeThatReturnsChangesNoClosedPeriodInSilence(t *testing.T) {
 		summary     office.Summary
 		corrections error
 	}{
-		{1, false, office.Summary{AsOf: 1, Lost: 1, Returned: 1}, nil}, // as it was closed
+		{1, false, office.Summary{AsOf: 1, Lost: 1, Returned: 1, LastLost: 1}, nil}, // as it was closed
 		{0, true, office.Summary{AsOf: 1, Recovered: 1}, nil},
 		{0, false, office.Summary{AsOf: 1, Recovered: 1}, client.ErrWrittenOff},
 	} {
@@ -147,6 +147,39 @@ func TestAnOfficeThatWasFilledAgainPassesNoChangedPeriodForTheClosedOne(t *testi
 			t.Errorf("with %d accounted for, the statement ends with %+v and %v, and the corrections with %v", accounted, summary, err, corrections)
 		}
 	}
+}
+
+// Trade 2 is written off and accounted for. It returns, and trade 3 is written off, so one trade is lost as before.
+func TestAnOldCountOfLostTradesHidesNoNewWriteOff(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
+	b, err := books.Open(ctx, path, g.Genesis.ID())
+	g.must(err)
+	g.must(b.Follow(ctx, endingNow{m}))
+	g.Trade(1, 100)
+	g.must(errors.Join(b.Follow(ctx, losingAll{m}), b.RetryLost(ctx, m), b.Close()))
+	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 3, Last: 3}}})
+	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+	contact, _ := g.runOfficeOn(path)
+	o, p := office.New(m, contact), someDay
+	for through, want := range map[uint64]error{0: client.ErrWrittenOff, 2: client.ErrWrittenOff, 3: nil} {
+		p.AsOf, p.AccountedFor, p.AccountedThrough = 0, 1, through
+		summary, err := o.Statement(ctx, p, nil)
+		p.AsOf = 1
+		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want) || !errors.Is(corrections, want) || summary.Lost != 1 {
+			t.Errorf("accounted for through %d, the statement ends with %+v and %v, and the corrections with %v", through, summary, err, corrections)
+		}
+	}
+}
+
+// endingNow is a ledger that ends.
+type endingNow struct{ *client.Member }
+
+func (e endingNow) Settle(ctx context.Context, from uint64, _ bool) iter.Seq2[*client.Trade, error] {
+	return e.Member.Settle(ctx, from, false)
 }
 
 // losingAll is a ledger that ends, and whose trades are all written off.

@@ -29,6 +29,9 @@ type Period struct {
 	Member string `json:"member,omitempty"`
 	// AccountedFor is how many written-off trades the caller has settled by other means. To repeat a statement, repeat this with its AsOf.
 	AccountedFor uint64 `json:"-"`
+	// AccountedThrough is the position of the last of those, or any later one. It is needed only once a trade has been
+	// recovered, since a count from before that would cover as many later write-offs.
+	AccountedThrough uint64 `json:"-"`
 	// ClosedWhole says that AccountedFor was zero when the period was closed. Only Corrections may ask for that.
 	ClosedWhole bool `json:"-"`
 }
@@ -93,6 +96,10 @@ type Summary struct {
 	Returned      uint64 `json:"returned,omitzero"`        // those of Lost that have been recovered since, and so are among the corrections
 	Spared        uint64 `json:"-"`                        // trades up to a given AsOf that count although they are written off, by the ledger's own word
 	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
+
+	LastLost       uint64 `json:"last_lost,omitzero"`       // the position of the last of Lost
+	LastLostSince  uint64 `json:"last_lost_since,omitzero"` // and of LostSince
+	FirstRecovered uint64 `json:"first_recovered,omitzero"` // the first trade that is no longer among those, if it lies before one that is
 }
 
 // A Correction is a change that a trade after AsOf makes to a period. A statement's deals and its corrections add up to today's deals.
@@ -121,7 +128,7 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists", summary.Lost)
 	}
 	if err == nil {
-		err = summary.checkAccounted(p, summary.Lost)
+		err = cmp.Or(summary.checkAccounted(p, summary.Lost), summary.checkThrough(p, summary.LastLost))
 	}
 	return summary, err
 }
@@ -133,6 +140,15 @@ func (s *Summary) checkAccounted(p Period, lost uint64) error {
 	}
 	return client.ErrWrittenOff.Errorf("you have accounted for %d trades, but this office lacks only %d; a period that was closed without the others is not repeated or corrected, "+
 		"so compare it with a statement that has them (--lost %d)", p.AccountedFor, lost, s.Lost)
+}
+
+// checkThrough fails if the caller's count may be of other trades than those that are written off, up to the last.
+func (s *Summary) checkThrough(p Period, last uint64) error {
+	countIsClear := p.AccountedThrough == 0 && (s.FirstRecovered == 0 || s.FirstRecovered > last)
+	if countIsClear || p.AccountedThrough >= last {
+		return nil
+	}
+	return client.ErrWrittenOff.Errorf("your count may be older than the write-off of trade %d; account for all that `sealed settle` lists as written off, and say so (--lost-through %d)", last, last)
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
@@ -158,7 +174,7 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
 		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
 	default:
-		err = summary.checkAccounted(p, summary.Lost+summary.LostSince)
+		err = cmp.Or(summary.checkAccounted(p, summary.Lost+summary.LostSince), summary.checkThrough(p, summary.LastLostSince))
 	}
 	return summary, err
 }

@@ -144,7 +144,7 @@ func (c *settleCommand) resume(ctx context.Context, member *client.Member, f *se
 	if err := c.belongs(ctx, member, f.Last); err != nil {
 		return err
 	}
-	err := f.CheckLost(func(lost client.Span) iter.Seq2[*client.Trade, error] {
+	unknown, err := f.CheckLost(func(lost client.Span) iter.Seq2[*client.Trade, error] {
 		return member.WithTimeout(c.Timeout).SettleRange(ctx, client.Range{From: lost.First, To: lost.Last, Follow: true}) // which needs no quorum
 	})
 	if err != nil {
@@ -152,7 +152,13 @@ func (c *settleCommand) resume(ctx context.Context, member *client.Member, f *se
 	}
 	rest := c.selection()
 	rest.Last, rest.Skipped = f.Last.Position, f.Skipped
-	return c.write(ctx, member, f.Writer, rest, f.Lost)
+	if len(unknown) > 0 {
+		fmt.Fprintf(os.Stderr, "No answer came about the written-off trades at positions %v. New trades are added all the same.\n", unknown)
+	}
+	if err := c.write(ctx, member, f.Writer, rest, f.Lost); err != nil || len(unknown) == 0 {
+		return err
+	}
+	return code.Unavailable.Errorf("%s has the new trades, but those at positions %v may have been recovered since it listed them as written off; run this again, or leave them out with a higher --from", c.Out, unknown)
 }
 
 func (c *settleCommand) selection() client.Range {

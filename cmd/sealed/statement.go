@@ -25,6 +25,8 @@ type statementCommand struct {
 	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
 	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails."`
 
+	LostThrough uint64 `placeholder:"POSITION" help:"The last trade that --lost counts. If a later one is written off, the statement fails."`
+
 	// Corrections gives what must be billed again after a month was closed. It is off because it takes the place
 	// of the totals. Turn it on when a statement reports corrections. It only chooses the output; see journal/office.md.
 	Corrections bool `help:"List what the trades after --as-of change in the period's deals, in place of the totals."`
@@ -44,7 +46,7 @@ func (c *statementCommand) period() (p office.Period, err error) {
 		return p, fmt.Errorf("%s: %q is not a date in the form %s", flag, text, layout)
 	}
 	p = office.Days(first, months, days, zone)
-	p.Interval, p.Member = c.Interval, c.Member
+	p.Interval, p.Member, p.AccountedThrough = c.Interval, c.Member, c.LostThrough
 	if c.Lost != nil {
 		p.AccountedFor, p.ClosedWhole = *c.Lost, *c.Lost == 0
 	}
@@ -113,6 +115,7 @@ func (c *statementCommand) report(s *office.Summary, accountedFor uint64) {
 	say(totals && s.Corrections > 0, "Corrections since then: %d. --corrections lists them.", s.Corrections)
 	say(s.OneSidedSince > 0, "Energy trades for this period since position %d: %d. They are no deals, and change the one_sided columns of a statement without --as-of.", s.AsOf, s.OneSidedSince)
 	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
+	say(totals && s.LastLost > c.LostThrough, "With --lost-through %d, that number stands for no later trade.", s.LastLost)
 	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
 	say(s.Returned > 0, "Trades that were written off at position %d, and have been recovered since: %d. They count in --corrections, so take back what you billed for them by hand.", s.AsOf, s.Returned)
 	say(s.Spared > 0, "Trades up to position %d that are written off, and that this office has all the same: %d. They count in the statement, and are no corrections.", s.AsOf, s.Spared)

@@ -111,6 +111,7 @@ func (bf *backfill) awaitsOldVote(v *view) bool { return v.dealer && v.Tip.Heigh
 func (v *view) settledHeight() uint64 { return max(v.Tip.Height, readyLag) - readyLag }
 
 // judge reports whether another node may be wiped or given up on this one's word.
+// What a read-only node holds may be in its memory alone.
 func (bf *backfill) judge(v *view, h *holes) bool {
 	due := max(v.settledHeight(), bf.judgedTips.step(v.Tip.Height, columnLag))
 	if v.dealer { // the last committee's machines may go once this one's are ready
@@ -118,16 +119,7 @@ func (bf *backfill) judge(v *view, h *holes) bool {
 	}
 	behind, unsure := bf.behind(v)
 	return !bf.cutOff(v) && v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
-		bf.provesVolumes() && bf.holdsUpTo(due)
-}
-
-// cutOff reports whether a dealer has for some time reached too few others to know of new blocks.
-func (bf *backfill) cutOff(v *view) bool {
-	t := bf.rotation.term(v.Committee.Epoch)
-	if t == nil || bf.inTouch.IsZero() || t.reaches().Len() >= v.Committee.Size().Threshold() {
-		bf.inTouch = time.Now()
-	}
-	return time.Since(bf.inTouch) > columnLag
+		bf.readOnly == nil && bf.provesVolumes() && bf.holdsUpTo(due)
 }
 
 // stocked returns judge's last verdict, unless that is of another seat or an earlier epoch. It waits for no disk.

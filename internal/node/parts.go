@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -70,6 +69,7 @@ type sources struct {
 
 	plan      *plan
 	lookout   *lookout
+	contacts  *contacts
 	fetcher   *fetch.Fetcher
 	ahead     atomic.Pointer[committee.Committee] // the latest that other nodes have proven, or nil
 	foreigner atomic.Pointer[string]              // a dealer that lately answered for another ledger
@@ -133,7 +133,6 @@ type backfill struct {
 	proof      proof
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
 	judged     signal                            // holes was replaced
-	inTouch    time.Time                         // only for watchHoles
 	judgedTips trail                             // only for watchHoles
 	filled     signal                            // a column was fetched
 	gathering  *semaphore.Weighted               // bytes of the columns that may be gathered at once
@@ -183,7 +182,7 @@ func newNode(self sign.PublicKey) *node {
 	r.floor.Store(&floor{certain: true})
 
 	n := &node{replica: r}
-	n.sources = &sources{replica: r, plan: newPlan(self), lookout: newLookout(self), fetcher: fetch.New(self, random.New())}
+	n.sources = &sources{replica: r, plan: newPlan(self), lookout: newLookout(self), contacts: newContacts(), fetcher: fetch.New(self, random.New())}
 	n.sources.fetcher.SetPace(r.pacer.Queue())
 	n.rotation = &rotation{replica: r}
 	n.server = &server{

@@ -3,15 +3,19 @@ package node_test
 // What the operator's and the authority's tools make of nodes that are not well.
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/authority"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -41,14 +45,16 @@ func (c *cluster) observe() (*status.Observer, *status.Survey) {
 // retirement returns the signed decree that retires a node after a survey.
 func (c *cluster) retirement(s *status.Survey, p devnet.Process) *ledger.Decree {
 	listed, seat, _ := c.Genesis.Node(p.Key)
-	d := &ledger.Decree{
-		Number: s.Registry.Decrees + 1, Follows: s.Registry.Link, ExpiresMs: uint64(time.Now().Add(time.Hour).UnixMilli()),
-		Act: ledger.RetireNodes, Nodes: []ledger.SeatedNode{{Seat: seat, Node: listed}},
-	}
+	return c.endorsed(s, ledger.Decree{Act: ledger.RetireNodes, Nodes: []ledger.SeatedNode{{Seat: seat, Node: listed}}})
+}
+
+// endorsed returns a decree, signed as the next after a survey.
+func (c *cluster) endorsed(s *status.Survey, d ledger.Decree) *ledger.Decree {
+	d.Number, d.Follows, d.ExpiresMs = s.Registry.Decrees+1, s.Registry.Link, uint64(time.Now().Add(time.Hour).UnixMilli())
 	var err error
 	d.Endorsements, err = c.Endorse(d.Digest(c.Genesis.ID()))
 	ok(c.t, err)
-	return d
+	return &d
 }
 
 // The retirement passes its check when it is proposed. The pool's other node then stops, and a third takes its address.
@@ -126,5 +132,78 @@ func TestStatusCountsOutDealersWhoseDisksHang(t *testing.T) {
 	ok(t, <-saved)
 	for _, p := range victims {
 		c.until(p, "was ready again", func(s *remote.StatusReply) bool { return s.Voting && s.Dealing && s.Stocked() })
+	}
+}
+
+// A restated network changes the status that its node gives.
+type restated struct {
+	peer.Network
+	change func(*remote.StatusReply)
+}
+
+func (n restated) Handle(m peer.Method, h peer.Handler) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.Caller, request []byte) ([]byte, error) {
+		reply, err := h(ctx, from, request)
+		var s remote.StatusReply
+		if m != remote.Status || wire.Unmarshal(reply, &s) != nil {
+			return reply, err
+		}
+		n.change(&s)
+		return wire.Marshal(&s), nil
+	})
+}
+
+func TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	var supports atomic.Uint32
+	supports.Store(committee.UrgentVersion - 1)
+	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
+		return restated{n, func(s *remote.StatusReply) { s.Supports = supports.Load() }}
+	}
+	o, s := c.up().observe()
+	d := c.endorsed(s, ledger.Decree{Act: ledger.AllowVersion, Protocol: committee.UrgentVersion})
+	if _, err := authority.Post(c.ctx, o, d); !errors.Is(err, code.BadConfig) {
+		t.Errorf("beside earlier nodes it ends with %v", err)
+	}
+	supports.Store(committee.UrgentVersion)
+	_, err := authority.Post(c.ctx, o, d)
+	ok(t, err)
+}
+
+// An unlinked network has no link to one node.
+type unlinked struct {
+	peer.Network
+	from devnet.Process
+	cut  *atomic.Bool
+}
+
+func (n unlinked) Up(to peer.Addr) bool {
+	return !(n.cut.Load() && to.Key == n.from.Key) && n.Network.Up(to)
+}
+
+func TestStatusNeedsAGatewayThatReachesAQuorumWithRoom(t *testing.T) {
+	c := newCluster(t, 4, 4)
+	full, far, cut := c.Nodes()[0], c.Nodes()[1], new(atomic.Bool)
+	c.network = func(p devnet.Process, n peer.Network) peer.Network {
+		if p.IsGateway() {
+			return unlinked{n, far, cut}
+		}
+		return restated{n, func(s *remote.StatusReply) { s.Full = p == full }}
+	}
+	o, _ := c.up().quiet().observe()
+	report, err := o.Ledger(c.ctx)
+	ok(t, err)
+	ok(t, report.Err())
+	cut.Store(true)
+	for reached := true; reached; {
+		follow.Sleep(c.ctx, 20*time.Millisecond)
+		gateway, err := o.AskGateway(c.ctx, c.Genesis.Gateways[0])
+		ok(t, err)
+		reached = gateway.Seats[far.Seat].Up
+	}
+	report, err = o.Ledger(c.ctx)
+	ok(t, err)
+	if report.Err() == nil {
+		t.Error("trades are said to be saved, though the gateway reaches two dealers that take them")
 	}
 }

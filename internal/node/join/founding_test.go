@@ -18,6 +18,7 @@ import (
 type startingNetwork struct {
 	peer.Network
 	silent bool
+	upAt   time.Time // its links are down until then
 	mu     sync.Mutex
 	calls  map[peer.Addr]int
 }
@@ -30,6 +31,21 @@ func (n *startingNetwork) Call(ctx context.Context, to peer.Addr, _ peer.Method,
 	defer n.mu.Unlock()
 	n.calls[to]++
 	return nil, code.Unavailable.Errorf("not served")
+}
+
+func (n *startingNetwork) Up(peer.Addr) bool { return !time.Now().Before(n.upAt) }
+
+func TestANodeOfGenesisTakesNoSilenceForTheFounding(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := ledgertest.New(t, 4).Genesis
+		for _, cut := range []time.Duration{0, 10 * time.Second, time.Hour} {
+			network, began := &startingNetwork{upAt: time.Now().Add(cut), calls: make(map[peer.Addr]int)}, time.Now()
+			_, err := Run(t.Context(), Config{Genesis: g, Network: network, Log: slog.New(slog.DiscardHandler), Founding: true})
+			if late := time.Since(began) - min(cut, patience); err != nil || late < 0 || late > 2*time.Second {
+				t.Errorf("cut off for %v, it began at genesis after %v: %v", cut, time.Since(began), err)
+			}
+		}
+	})
 }
 
 func TestAtTheFoundingANodeDialsOnlyTheDealers(t *testing.T) {

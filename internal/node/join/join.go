@@ -33,6 +33,8 @@ const (
 	askTimeout = 5 * time.Second
 	// patience is how long a node waits for enough dealers to answer, before it settles for a replay.
 	patience = 20 * time.Second
+	// linkWait is how long a node of genesis waits for its links before each search.
+	linkWait = time.Second
 	// attempts bounds the downloads that may fail, as when the dealers forget a state because their epoch has ended.
 	attempts = 3
 )
@@ -78,10 +80,11 @@ func Run(ctx context.Context, c Config) (joined bool, err error) {
 // find returns an offer that an honest dealer has made, and that dealer's committee, or nil.
 func (c *Config) find(ctx context.Context, verifier *ledger.Verifier) (*remote.Offer, *committee.Committee) {
 	for began := time.Now(); ; {
+		reached := c.Founding && c.reachFounders(ctx)
 		tip, err := c.findTip(ctx, verifier)
 		switch {
-		// At the founding no node serves before this step is over.
-		case c.Founding && (err != nil || verifier.Latest().Epoch < 2):
+		// At the founding no node serves before this step is over, but each takes links. Silence shows nothing.
+		case c.Founding && verifier.Latest().Epoch < 2 && (err == nil || reached):
 			c.Log.Info("no founder answers with old history, so this node takes the ledger for new, and begins at genesis")
 			return nil, nil
 		case err != nil:
@@ -105,6 +108,27 @@ func (c *Config) find(ctx context.Context, verifier *ledger.Verifier) (*remote.O
 		if time.Since(began) > patience {
 			c.Log.Warn("too few dealers answer to vouch for a snapshot, so this node replays the whole history; to try again, stop it and remove its history's folder")
 			return nil, nil
+		}
+	}
+}
+
+// reachFounders waits a little for links to a threshold of the founders, which no one operator has, and reports whether they came up.
+func (c *Config) reachFounders(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, linkWait)
+	defer cancel()
+	founders := ledger.NewVerifier(c.Genesis).Latest()
+	for {
+		up := 0
+		for _, founder := range founders.Nodes() {
+			if c.Network.Up(remote.At(c.Network, founder).Addr) {
+				up++
+			}
+		}
+		if up >= founders.Size().Threshold() {
+			return true
+		}
+		if !follow.Sleep(ctx, linkWait/50) {
+			return false
 		}
 	}
 }

@@ -228,6 +228,11 @@ func TestStatementsAndCorrectionsAgreeWithTheRules(t *testing.T) {
 		for _, p := range []office.Period{days(time.October, 1, 1, 0), days(time.November, 1, 1, 0), quarters, own} {
 			lines, summary := statement(t, b, p)
 			want := office.Summary{AsOf: 900, Refused: now.kinds[energy.KindRefused] + now.kinds[energy.KindMalformed], Lost: now.kinds[energy.KindWrittenOff]}
+			for _, trade := range trades {
+				if trade.WrittenOff {
+					want.LastLost = trade.Position
+				}
+			}
 			if !cellsOf(lines).equal(now.cells(p)) || *summary != want {
 				t.Errorf("%+v: the statement is wrong, or %+v is not %+v", p, summary, want)
 			}

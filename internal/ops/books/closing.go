@@ -105,6 +105,12 @@ func (v *view) closing(p office.Period, through uint64) (*closing, error) {
 			err = c.undo(v, back)
 		}
 	}
+	first := max(c.summary.LastLost, c.summary.LastLostSince)
+	for _, back := range all {
+		if position := uint64(back.position); position < first && !c.late[back.position] {
+			first, c.summary.FirstRecovered = position, position
+		}
+	}
 	return c, err
 }
 
@@ -112,8 +118,10 @@ func (c *closing) countLeftOut(position, through uint64, kind energy.Kind) {
 	switch lost, closed := kind == energy.KindWrittenOff, int64(position) <= c.asOf; {
 	case lost && closed:
 		c.summary.Lost++
+		c.summary.LastLost = max(c.summary.LastLost, position)
 	case lost && position <= through:
 		c.summary.LostSince++
+		c.summary.LastLostSince = max(c.summary.LastLostSince, position)
 	case closed:
 		c.summary.Refused++
 	}
@@ -126,7 +134,7 @@ func (c *closing) undo(v *view, back comeback) error {
 		return err
 	}
 	c.late[back.position] = true
-	c.summary.Lost++
+	c.countLeftOut(uint64(back.position), uint64(c.asOf), energy.KindWrittenOff)
 	c.summary.Returned++
 	switch t := trades[0]; energy.Kind(t.kind) {
 	case energy.KindRefused, energy.KindMalformed:

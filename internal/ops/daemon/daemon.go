@@ -244,7 +244,10 @@ func checkReady(status *remote.StatusReply) error {
 		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
 	if status.Owes {
-		return errors.New("it has not shown that it holds its columns: it is fetching them or waits for a block, or its disk or archive fails")
+		return errors.New("it has not shown that it holds its columns: it is fetching them, waits for a block or is cut off, or its disk or archive is full or fails")
+	}
+	if status.Dealer && !status.Vault {
+		return errors.New("it has a seat, but no share of the vault key")
 	}
 	return nil
 }

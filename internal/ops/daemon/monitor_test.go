@@ -28,6 +28,14 @@ func TestANodeThatOwesItsColumnsIsNotReady(t *testing.T) {
 	}
 }
 
+func TestADealerWithNoVaultShareIsNotReady(t *testing.T) {
+	for _, vault := range []bool{false, true} {
+		if err := checkReady(&remote.StatusReply{CaughtUp: true, Dealer: true, Voting: true, Vault: vault}); (err == nil) != vault {
+			t.Errorf("it has its share: %v, and the verdict is %v", vault, err)
+		}
+	}
+}
+
 func TestMonitor(t *testing.T) {
 	const here, elsewhere = "127.0.0.1:1", "192.0.2.1:1"
 	for _, c := range []struct {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/client"
@@ -43,11 +44,14 @@ func TestAFileGoesOnWhileItsWrittenOffTradesAreOutOfReach(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	err = f.CheckLost(func(client.Span) iter.Seq2[*client.Trade, error] {
+	unknown, err := f.CheckLost(func(client.Span) iter.Seq2[*client.Trade, error] {
 		return func(yield func(*client.Trade, error) bool) { yield(nil, client.ErrUnavailable) }
 	})
 	if err != nil || len(f.Lost) != 1 {
 		t.Errorf("the check of %v ends with %v", f.Lost, err)
+	}
+	if !slices.Equal(unknown, f.Lost) {
+		t.Errorf("no answer came about %v, and only %v is unknown", f.Lost, unknown)
 	}
 }
 

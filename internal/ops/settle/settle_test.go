@@ -173,7 +173,7 @@ func TestAFileIsNotWholeOnceATradeThatItLacksReturns(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = f.CheckLost(func(span client.Span) iter.Seq2[*client.Trade, error] {
+			_, err = f.CheckLost(func(span client.Span) iter.Seq2[*client.Trade, error] {
 				return func(yield func(*client.Trade, error) bool) {
 					yield(&client.Trade{WrittenOff: c.lost && span == client.Span{First: 2, Last: 2}}, nil)
 				}

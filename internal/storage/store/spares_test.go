@@ -146,20 +146,21 @@ func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestSparesGiveWayAsTheDiskFills(t *testing.T) {
-	room := int64(4 << 20)
+	room := int64(512 << 10) // the spares would take five times their half of it
 	fsys := fillingDisk{disktest.NewMem(), &room}
 	s := NewSpares(fsys, sparesDir, 0)
 	s.Reserve = func(uint64) uint64 { return fillingReserve }
-	for i := range 200 {
-		if err := putSpares(s, 1, i); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for ; room > 0; room /= 8 {
-		err := s.Trim(0)
-		if _, size := spareFiles(fsys); err != nil || size > room/freeParts+1<<10 {
+	mustFit := func(err error) {
+		t.Helper()
+		if _, size := spareFiles(fsys); err != nil || size > room/2+1<<10 {
 			t.Fatalf("the spares take %d bytes of the last %d: %v", size, room, err)
 		}
+	}
+	for i := range 200 {
+		mustFit(putSpares(s, 1, i))
+	}
+	for ; room > 0; room /= 8 {
+		mustFit(s.Trim(0))
 	}
 	dropped := s.Dropped()
 	if err := putSpares(s, 1, 200); err == nil || s.Dropped() == dropped {
