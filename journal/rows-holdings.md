@@ -18,8 +18,10 @@ Each row was listed at e4252846 or by a tester, all models, and was judged on th
 | A standby's reply is not made by its key | Fixed as [530](bugs/530-a-standby-only-stated-its-id.md) | |
 | `replace-node` admits an operator twice | Fixed as [537](bugs/537-an-heir-under-a-second-name.md) | |
 | Broken replies condemn good copies | No loss | The tester's case counted no false copy, and left every file intact. The node still put 6 needless copies. |
-| A founder that starts late replays | True, and no loss | It becomes ready. If it hears nobody at its first start it takes that for the founding, at which nobody serves either. Its log now says so. |
-| A dealer that returns with only its `key` has `/readyz` 200, and no share | True by a tester's run, and left | The runbook forbids that move, and says to wait for `dealer, ready`, which it is not. `SealedDealerUnfit` covers it. |
+| A founder that starts late replays | Fixed as [580](bugs/580-silence-passed-for-the-founding.md) | |
+| A dealer that returns with only its `key` has `/readyz` 200, and no share | Fixed as [576](bugs/576-ready-with-no-vault-share.md) | |
+| `status` says `saving yes` beside upgraded nodes and a gateway of 8315baf | True by a tester's run, and left | The runbook stops every gateway in that step, and a gateway's status names no build. Nothing is lost. |
+| The scrub never runs under a false clock | The case's own fault | A node now starts itself again to erase its memory, and so leaves the emulator that fakes its clock. With that `GODEBUG` in the environment, the unchanged case found all 56 damaged files in each of three weeks. |
 | A refill or a bad sibling leaves out a batch whose first entry counts nothing, or is alone written off | Fixed as 385 | The tester's case was run again. By reading, `checkOmission` judges every copy by all of a batch's positions. |
 | A refill never asks retired nodes | Fixed as 394 | The tester's case was run again. |
 | Shredding retired dealers on `/readyz` and `stocked` loses trades | Not reproduced | `retire-node` was refused until the heirs were ready. All 35 trades were then read without the old nodes. |
@@ -51,9 +53,13 @@ They could do so only because e4252846 was ready with a known hole, which is bug
 
 The second stays. The way back was the real gap, since `status` named no position ([532](bugs/532-lost-volumes-were-not-stuck.md)).
 
+A second developer judged that anew, and agrees. In two of the cases the batch is not lost at all: a holder is down, or the files come back.
+No node can tell that from a loss, so even a rule that hears every seat would take unknown for yes. And P27 says in so many words that a node with a known hole is not ready.
+
 ## Tests that had become weaker
 
 - The six tests that use `remnant` now run twice: beside peers that answer, and beside peers that are cut off. In the second, a write-off waives nothing.
 - The archive's scrub is tested on both schedules.
 - A dealer may hear 33 first notes, where e4252846 gave each exactly 10. That follows from sending them to the next proposers, and is a real cost for eight dealers.
   In return a phase takes 192 links in place of 640. A new test pins that, and that no block gets over 11 notes. Going back to 10 would spread a phase over 20 blocks.
+- `TestSparesGiveWayAsTheDiskFills` was weaker. Its limit was the product's own constant, and once that was a half, its spares fitted from the start, so no write met a full cap. It now states the half itself, has its former caps in bytes, and checks after every write.
