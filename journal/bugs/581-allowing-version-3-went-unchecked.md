@@ -12,4 +12,4 @@
 
 **Cost.** Version 3 cannot be withdrawn even if no urgent renewal has happened. The ledger's rule is unchanged, so the command of e4252846 can still do that.
 
-**Tests.** `TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom` and `TestUrgentRenewalsAreNotWithdrawn`.
+**Tests.** `TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom` and `TestUrgentRenewalsAreNotWithdrawn`. The transcript `undone-version` now allows and withdraws version 4, where it did version 2, with the same assertions.
