@@ -42,9 +42,13 @@ var gzipMagic = []byte{0x1f, 0x8b}
 
 // serveAgent starts a real agent. The function that it returns sends it a request, decodes the answer, and gives its status.
 func (g *grid) serveAgent(profile string) func(operation, key string, body []byte, answer any) int {
-	a, err := agent.Open(agent.Options{Profile: profile, Log: slog.New(slog.DiscardHandler)})
-	g.must(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	g.must(err)
+	return g.serveAgentOn(profile, listener)
+}
+
+func (g *grid) serveAgentOn(profile string, listener net.Listener) func(operation, key string, body []byte, answer any) int {
+	a, err := agent.Open(agent.Options{Profile: profile, Log: slog.New(slog.DiscardHandler)})
 	g.must(err)
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -31,14 +31,7 @@ const (
 func (o *Outbox) Fate(reference string) (Fate, ID) {
 	// The stamp comes first, since a search that ends meanwhile writes its slips before its stamp.
 	complete := o.seemsComplete()
-	s, err := o.load(o.path(reference))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && s.expired() {
-		if s, _, err = o.marked(reference); errors.Is(err, fs.ErrNotExist) {
-			if moved, _ := o.load(o.path(reference)); moved != nil && !moved.expired() { // from among the recovered, just now
-				s, err = moved, nil
-			}
-		}
-	}
+	s, err := o.held(reference)
 	switch {
 	case err == nil && s.Draft == nil:
 		return Saved, s.ID
@@ -50,10 +43,24 @@ func (o *Outbox) Fate(reference string) (Fate, ID) {
 	return InDoubt, ID{}
 }
 
-// Has reports whether a reference's fate is other than Unsent, and whether it is Saved.
-func (o *Outbox) Has(reference string) (mayBeSaved, saved bool) {
-	fate, _ := o.Fate(reference)
-	return fate != Unsent, fate == Saved
+// held returns the slip of a reference's trade, be it the folder's own or a recovered one.
+func (o *Outbox) held(reference string) (*slip, error) {
+	s, err := o.load(o.path(reference))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && s.expired() {
+		if s, _, err = o.marked(reference); errors.Is(err, fs.ErrNotExist) {
+			if moved, _ := o.load(o.path(reference)); moved != nil && !moved.expired() { // from among the recovered, just now
+				s, err = moved, nil
+			}
+		}
+	}
+	return s, err
+}
+
+// Has reports whether the outbox holds a trade under a reference, and whether it has had that trade's receipt. It
+// needs no network. A new or restored folder may lack a trade that is saved, so ask Fate before you give one up.
+func (o *Outbox) Has(reference string) (drafted, saved bool) {
+	s, err := o.held(reference)
+	return !errors.Is(err, fs.ErrNotExist), err == nil && s.Draft == nil
 }
 
 // SavedAs returns the ID of an order's trade, if the outbox knows that very order to be saved. It needs no network.
@@ -85,6 +92,9 @@ func (o *Outbox) LearnFate(ctx context.Context, given Order) (Fate, error) {
 		return fate, nil
 	}
 	err := o.catchUp(ctx)
+	if err == nil {
+		err = o.reviveCommon(ctx, ord)
+	}
 	if err == nil {
 		_, err = o.seek(ctx, ord, o.member.allKeys())
 	}

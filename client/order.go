@@ -22,6 +22,7 @@ type Order struct {
 	// Caller tells apart those who may each bring this order. The trade's ID records whose it was.
 	Caller string
 	// Common says that the reference names one act in all of the member's outboxes, so that each may give the receipt of another.
+	// Deleting its slip does not free it.
 	Common bool
 }
 

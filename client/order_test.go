@@ -130,7 +130,7 @@ func TestATypedReferenceIsFoundHoweverItIsSpelled(t *testing.T) {
 	g, ctx := newGrid(t), within(t, ample)
 	profile := g.install(1)
 	restored := g.backUp(profile)
-	pairs := [][2]string{{"a\r", "a"}, {"b", "b\r"}, {`"c"`, "c"}, {"d", `"d"`}, {"\ufeffe\r", `"e"`}}
+	pairs := [][2]string{{"a\r", "a"}, {"b", "b\r"}, {`"c"`, "c"}, {"d", `"d"`}, {"\ufeffe\r", `"e"`}, {"\u00e4", "a\u0308"}, {"o\u0308", "\u00f6"}}
 	for _, pair := range pairs {
 		g.order(profile, pair[0], body)
 	}

@@ -139,6 +139,9 @@ func (o *Outbox) recovered(ctx context.Context, ord *order, void *slip) (*slip, 
 			return nil, o.unanswered(err)
 		}
 	}
+	if err := o.reviveCommon(ctx, ord); err != nil {
+		return nil, undecided(err)
+	}
 	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -183,22 +186,22 @@ func (o *Outbox) checkNoTwin(ctx context.Context, ord *order) (err error) {
 		"If this is a retry, that trade stands. If it is a second trade, remove %s and submit it again", s.ID, ord.Reference, twin)
 }
 
-// known returns the IDs of the trades that the outbox has made and still has, or has forgotten. What it cannot read is searched for again.
-func (o *Outbox) known() map[ID]bool {
-	ids := make(map[ID]bool)
+// known returns the IDs of the trades that the outbox has made and still has, with their marks, or has forgotten. What it cannot read is searched for again.
+func (o *Outbox) known() map[ID]*share.Mark {
+	ids := make(map[ID]*share.Mark)
 	files, _ := os.ReadDir(o.dir)
 	for _, f := range files {
 		if !strings.HasSuffix(f.Name(), slipSuffix) {
 			continue
 		}
 		if s, err := o.load(filepath.Join(o.dir, f.Name())); err == nil {
-			ids[s.ID] = true
+			ids[s.ID] = new(markAt(f.Name()))
 		}
 	}
 	forgotten, _ := os.ReadFile(filepath.Join(o.dir, forgottenFile))
 	for word := range strings.FieldsSeq(string(forgotten)) {
 		if id, err := ParseID(word); err == nil {
-			ids[id] = true
+			ids[id] = nil
 		}
 	}
 	return ids

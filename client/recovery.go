@@ -166,19 +166,28 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 	if end > stamp.Position+1 && end <= stamp.Position+1+limit {
 		checking, cancel := withinHalf(ctx, o.checkTime)
 		defer cancel()
+		if stamp.State == member.ProbablyNew { // it may stand in for a lost folder, and is searched only once
+			checking = ctx
+		}
 		errDated := errors.New("the trade has a random ID")
-		switch o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
+		err := o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
 			if t.mark == nil || o.ofSibling(t) || o.hasHad(t) {
 				return nil
 			} else if !t.ID.Undated() {
 				return errDated
 			}
-			return o.keep(checking, t)
-		}) {
-		case errDated:
+			if err := o.keep(checking, t); err != nil || stamp.State != member.ProbablyNew {
+				return err
+			}
+			return o.writeStamp(member.Stamp{State: member.ProbablyNew, Position: t.Position})
+		})
+		switch {
+		case err == errDated:
 			return member.Restored, nil
-		case nil:
+		case err == nil:
 			next.Position = end - 1
+		case stamp.State == member.ProbablyNew:
+			return stamp.State, err
 		}
 	}
 	if stamp.State == member.ProbablyNew {
@@ -203,7 +212,11 @@ func (o *Outbox) eachUnknown(ctx context.Context, from uint64, visit func(*Trade
 	for entry, err := range m.find(ctx, from, false, (*Keys).MarkAuthored) {
 		if err != nil {
 			return err
-		} else if known()[entry.ID] {
+		}
+		if mark, ok := known()[entry.ID]; ok {
+			if mark != nil && !o.lists(*mark, entry.ID) { // the stamp is older than the slip
+				o.noteSaved(mark, entry.ID, entry.Position)
+			}
 			continue
 		}
 		t, err := m.readOwn(ctx, entry.ID)

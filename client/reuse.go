@@ -2,10 +2,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
 
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/member"
 )
@@ -59,8 +61,73 @@ func (o *Outbox) noteFreed(mark share.Mark) error {
 
 // hasHad reports whether the outbox has had a trade's slip, though that may have been deleted since.
 func (o *Outbox) hasHad(t *Trade) bool {
-	uses, _ := o.uses.Of(*t.mark)
-	return slices.ContainsFunc(uses, func(u member.Use) bool { return u.Salt == saltAfter(t.ID) })
+	return o.lists(*t.mark, t.ID) || o.lists(draftMark(t.ID), t.ID) && !o.ofSibling(t) && !o.wasDamaged(*t.mark)
+}
+
+func (o *Outbox) lists(mark share.Mark, id ID) bool {
+	uses, _ := o.uses.Of(mark)
+	return slices.ContainsFunc(uses, func(u member.Use) bool { return u.Salt == saltAfter(id) })
+}
+
+// draftMark lists a draft apart from its reference, since only a trade that is saved may change the next one's salt.
+func draftMark(id ID) share.Mark { return saltAfter(id) }
+
+// noteDrafted must follow the writing of a draft's slip. A failure is no reason to hold the trade back.
+func (o *Outbox) noteDrafted(id ID) {
+	_ = o.addUse(member.Use{Mark: draftMark(id), Salt: saltAfter(id)})
+}
+
+func damageMark(mark share.Mark) share.Mark {
+	slices.Reverse(mark[:])
+	return mark
+}
+
+// noteDamaged records that a reference's slip may be removed for the sake of a retry, and not to free it.
+func (o *Outbox) noteDamaged(mark share.Mark) {
+	if !o.wasDamaged(mark) {
+		_ = o.uses.Add(member.Use{Mark: damageMark(mark)}) // or else the error's advice must be followed
+	}
+}
+
+func (o *Outbox) wasDamaged(mark share.Mark) bool { return o.lists(damageMark(mark), ID{}) }
+
+// freedUnanswered reports whether a new draft's ID is that of an earlier one, which was saved, and whose
+// slip was deleted though its receipt never came. It then records that use, so that the next draft has another ID.
+func (o *Outbox) freedUnanswered(ctx context.Context, ord *order, id ID) (bool, error) {
+	if ord.Common || !o.lists(draftMark(id), id) || o.wasDamaged(markOf(ord.Reference)) {
+		return false, nil
+	} else if held, _ := o.Has(ord.Reference); held {
+		return false, nil
+	}
+	t, err := o.member.readOwn(ctx, id)
+	if code.Of(err) == code.UnknownID {
+		return false, nil
+	} else if t == nil || t.mark == nil || o.ofSibling(t) {
+		return false, undecided(err)
+	}
+	return true, o.addUse(member.Use{Mark: *t.mark, Salt: saltAfter(id), Position: t.Position})
+}
+
+// reviveCommon reads a common order's trade back if its slip was deleted.
+func (o *Outbox) reviveCommon(ctx context.Context, ord *order) error {
+	if !ord.Common {
+		return nil
+	}
+	last, err := o.lastUse(markOf(ord.Reference))
+	if held, _ := o.Has(ord.Reference); held || last.Position == 0 {
+		return err
+	}
+	for entry, err := range o.member.find(ctx, last.Position, false, (*Keys).MarkAuthored) {
+		if err != nil || saltAfter(entry.ID) != last.Salt { // Forget has given it another
+			return err
+		}
+		t, err := o.member.readOwn(ctx, entry.ID)
+		if t == nil || t.WrittenOff {
+			return err
+		}
+		return o.keep(ctx, t)
+	}
+	return nil
 }
 
 // addUse records a use, even in a folder that has no stamp yet.

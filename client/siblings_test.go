@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/storage/plain"
+	"tidewater.example/sealed/internal/ops/agent"
 )
 
 // another opens an outbox outside a profile, as a new process.
@@ -115,45 +115,22 @@ func TestARetryKnowsItsOwnTradeWithoutReadingIt(t *testing.T) {
 	g.order(profile, "order", body)
 }
 
-func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
-	deleteSlips := func(g *grid, profile string) {
-		slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
-		g.must(err, os.Remove(slips[0]))
+func TestAnAgentListsAnOrderThatAnotherOutboxHasSavedAsFailed(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.order(g.install(1), "order", body)
+	call, release := g.serveAgent(g.install(1)), g.holdTrades()
+	call("POST /v1/trades?to=bob&wait=0", "order", body, nil)
+	release()
+	var listed agent.Outbox
+	repeatUntil(t, "the order had its outcome", func() bool {
+		call("GET /v1/outbox", "", nil, &listed)
+		return len(listed.Entries) == 0 || listed.Entries[0].State == "failed"
+	})
+	if len(listed.Entries) == 0 {
+		t.Fatal("the order left the queue as if it were saved")
 	}
-	for name, tradeAndFree := range map[string]func(g *grid, profile string) string{
-		"the stamp lags": func(g *grid, profile string) string {
-			stamp := filepath.Join(profile, "outbox", "stamp")
-			unlock, err := plain.Lock(within(g.t, ample), stamp) // as by a process that saves another trade
-			g.must(err)
-			g.order(profile, "order", body)
-			unlock()
-			deleteSlips(g, profile)
-			return profile
-		},
-		"the slip was recovered": func(g *grid, profile string) string {
-			restored := g.backUp(profile)
-			g.retryGives(restored, g.order(profile, "order", body))
-			deleteSlips(g, restored)
-			return restored
-		},
-		"a pruned outbox is moved": func(g *grid, profile string) string {
-			g.order(profile, "order", body)
-			g.tidy(profile)
-			return g.backUp(profile)
-		},
-		"a pruned outbox is recovered": func(g *grid, profile string) string {
-			g.order(profile, "order", body)
-			g.tidy(profile)
-			g.recoverOutbox(profile)
-			return profile
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := newGrid(t)
-			_, o := g.start(tradeAndFree(g, g.install(1)))
-			o.WaitUpTo(ample)
-			g.answers(o, body, 2, "")
-		})
+	if status := call("DELETE /v1/outbox/"+listed.Entries[0].Ticket, "", nil, nil); status != 204 {
+		t.Errorf("removing the entry gives %d", status)
 	}
 }

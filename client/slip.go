@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,13 @@ const slipSuffix = ".slip"
 
 func (o *Outbox) path(reference string) string {
 	return filepath.Join(o.dir, digest.Sum(digest.OutboxName, []byte(reference)).String()+slipSuffix)
+}
+
+// markAt returns the mark with which a slip's name begins.
+func markAt(path string) (mark share.Mark) {
+	name, _ := hex.DecodeString(filepath.Base(path)) // up to its suffix
+	copy(mark[:], name)
+	return mark
 }
 
 // summary tells trades apart. The member's key is in it, since a short body
@@ -41,6 +49,7 @@ func (o *Outbox) load(path string) (*slip, error) {
 	}
 	s := new(slip)
 	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
+		o.noteDamaged(markAt(path))
 		return nil, code.Damaged.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
 			"Do not submit it under a new reference. After the next handover, run `sealed member recover --from 1`, "+
 			"and only then move the file out of the outbox, and submit the trade again", path)

@@ -9,19 +9,24 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tidewater.example/sealed/internal/base/code"
 )
 
 // Spellings lists the ways in which files and HTTP libraries write one reference: bare or in quotes, after a byte order
-// mark or a space, and before a line's end or a space. The bare one is first. One that is odder than these is not among its own.
+// mark or a space, and before a line's end or a space, with its accents composed or apart.
+// The bare one is first. One that is odder than these is not among its own.
 func Spellings(reference string) (all []string) {
 	bare := strings.TrimFunc(reference, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
 	if inner, err := strconv.Unquote(bare); err == nil && bare[0] == '"' && inner != "" {
 		bare = inner
 	}
-	for _, before := range []string{"", "\ufeff", " "} {
-		for _, after := range []string{"", "\r", "\n", "\r\n", " ", " \r", "\t", "\u00a0"} {
-			all = append(all, before+bare+after, before+strconv.Quote(bare)+after)
+	for _, bare := range slices.Compact([]string{bare, norm.NFC.String(bare), norm.NFD.String(bare)}) {
+		for _, before := range []string{"", "\ufeff", " "} {
+			for _, after := range []string{"", "\r", "\n", "\r\n", " ", " \r", "\t", "\u00a0"} {
+				all = append(all, before+bare+after, before+strconv.Quote(bare)+after)
+			}
 		}
 	}
 	return all

@@ -32,6 +32,10 @@ A new folder with an equal order is either a second outbox or the heir of a lost
 - Another outbox's trade passes for the outbox's own once in 2²⁴. An earlier build's passes for another's once in 2¹⁶, and is then refused with its receipt.
 - `stamp.sent`, of 128 KB at most, lists the splits that the folder has made. Only a receipt of any other split costs a read, so a retry in an overload sends no more than before.
 
+## A wrong guess
+
+The agent took any `replayed` with a receipt for a repeated acceptance, so at first a refused order left its queue as if it were saved (`TestAnAgentListsAnOrderThatAnotherOutboxHasSavedAsFailed`).
+
 ## What remains
 
 - A copy is the same outbox, and a recovery adopts all that it finds, since both must give a retry its receipt. `submit` then says that it made no new trade, and `SubmitOrRepeat` reports it.

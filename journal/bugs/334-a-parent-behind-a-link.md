@@ -12,4 +12,6 @@
 
 **Cost.** Whoever relied on the old reading must move the data, or write the path in full.
 
-**Test.** `TestParentsAreThoseOfALinksTarget`.
+TypeScript's `openProfile` made the same mistake, as another tester found, and now leaves `..` to the system.
+
+**Test.** `files.test.ts`, and `TestParentsAreThoseOfALinksTarget`.

@@ -1,7 +1,7 @@
 // A profile's files are taken as people save and link them.
 
 import assert from "node:assert/strict";
-import { lstatSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { lstatSync, mkdirSync, mkdtempSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -38,6 +38,21 @@ test("a setting in another case is not ignored", (t) => {
   const dir = profile(t);
   writeFileSync(join(dir, "profile.toml"), `${files["profile.toml"]}ROSTER = "newer"`);
   assert.throws(() => openProfile(dir), /ROSTER: no such setting/);
+});
+
+test("a linked profile's parent is that of the link's target", (t) => {
+  const [home, link] = [
+    profile(t),
+    join(
+      profile(t, () => "other"),
+      "link",
+    ),
+  ];
+  mkdirSync(join(home, "inner"));
+  writeFileSync(join(home, "inner", "key"), files.key, { mode: 0o600 });
+  writeFileSync(join(home, "inner", "profile.toml"), files["profile.toml"].replaceAll('= "', '= "../'));
+  symlinkSync(join(home, "inner"), link);
+  assert.deepEqual(openProfile(link).address, new Keys(seed).address);
 });
 
 test("a file is replaced through a symbolic link", (t) => {

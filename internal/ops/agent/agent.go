@@ -49,7 +49,8 @@ type Agent struct {
 	answers answers
 	unlock  func()
 
-	keyless keyless
+	keyless    keyless
+	deliveries *deliveries
 
 	accepting namedLocks // by an offer's reference, or a trade's bare one
 	binding   namedLocks // by an acceptance's key; taken second
@@ -91,6 +92,7 @@ func (a *Agent) openFiles(dir string) error {
 	if err != nil {
 		return err
 	}
+	a.deliveries = openDeliveries(filepath.Join(dir, "owed"), func(content, key string) { a.linger(unansweredName(content), key) })
 	for _, e := range a.queue.backlog {
 		if e.keyless { // a crash may have cut its caller off
 			a.noteUnanswered(e.content, e.Key)
@@ -137,7 +139,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- a.deliveries.serve(server, listener) }()
 	select {
 	case err := <-failed:
 		return err

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/rand"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -43,7 +44,9 @@ type keyless struct {
 
 // chooseKey returns a key for a trade that has none, unless the request may be a repeat.
 func (a *Agent) chooseKey(r *request) (string, error) {
-	name := unansweredName(r.content())
+	content := r.content()
+	a.deliveries.probe(func(_ net.Conn, owed delivery) bool { return owed.content == content })
+	name := unansweredName(content)
 	var earlier unanswered
 	if a.answers.read(name, &earlier) != nil {
 		key, lingers := a.keyless.told.Load(name)
@@ -87,10 +90,14 @@ func (a *Agent) noteListed(entries []OutboxEntry) {
 }
 
 func (a *Agent) noteTold(name, key string) {
+	a.linger(name, key)
+	a.dropUnanswered(name, key)
+}
+
+func (a *Agent) linger(name, key string) {
 	if before, _ := a.keyless.told.Swap(name, key); before != key {
 		time.AfterFunc(lingering, func() { a.keyless.told.CompareAndDelete(name, key) })
 	}
-	a.dropUnanswered(name, key)
 }
 
 // noteAnswered records that a trade's outcome was given under its key, which only its own caller knows.

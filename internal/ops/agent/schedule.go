@@ -201,7 +201,7 @@ func (q *queue) attempt(ctx context.Context, e *entry) (setback error) {
 	}
 	receipt, err := q.sender.send(ctx, &r)
 	switch {
-	case err == nil, receipt != nil && errors.Is(err, client.ErrReplayed): // an offer that was accepted before
+	case err == nil, receipt != nil && errors.Is(err, client.ErrReplayed) && r.Kind != kindTrade: // an offer that was accepted before
 		q.finish(e, receipt, err)
 		return nil
 	case client.IsFinal(err), errors.Is(err, errDamaged): // no further attempt mends damage, and its entry stays in doubt

@@ -87,6 +87,9 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error)
 	if err != nil {
 		return nil, err
 	}
+	if r.Keyless {
+		a.deliveries.owe(ctx, r)
+	}
 	e, err := a.enqueueTrade(r)
 	if err != nil {
 		return nil, err
@@ -227,8 +230,8 @@ func (r *request) order() (client.Order, *deal.Offer, error) {
 }
 
 func (a *Agent) mayBeSaved(key string) bool {
-	mayBe, _ := a.outbox.Has(a.outbox.Spelling(key))
-	return mayBe
+	fate, _ := a.outbox.Fate(a.outbox.Spelling(key))
+	return fate != client.Unsent
 }
 
 func (a *Agent) provenUnsent(ctx context.Context, r *request) (bool, error) {

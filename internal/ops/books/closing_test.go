@@ -14,8 +14,12 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-// Periods are closed while trades come back, both on a ledger that grows and on one that stands still.
 func TestAClosedPeriodRepeatsAndItsCorrectionsAddUpAsTradesReturn(t *testing.T) {
+	closeAsTradesReturn(t, days(time.October, 30, 0, 3))
+}
+
+// closeAsTradesReturn closes a period while trades come back, both on a ledger that grows and on one that stands still.
+func closeAsTradesReturn(t *testing.T, period office.Period) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		type closed struct {
 			office.Period
@@ -50,7 +54,7 @@ func TestAClosedPeriodRepeatsAndItsCorrectionsAddUpAsTradesReturn(t *testing.T) 
 			must(t, b.Follow(t.Context(), source{m.Roster, trades}))
 			must(t, b.RetryLost(t.Context(), source{m.Roster, trades}))
 			for _, member := range []string{"", "bob"} {
-				p := days(time.October, 30, 0, 3)
+				p := period
 				p.Member = member
 				lines, summary := statement(t, b, p)
 				p.AsOf, p.AccountedFor = summary.AsOf, summary.Lost

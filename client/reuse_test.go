@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
+	deleteSlips := func(g *grid, profile string) {
+		slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
+		g.must(err, os.Remove(slips[0]))
+	}
+	for name, tradeAndFree := range map[string]func(g *grid, profile string) string{
+		"the stamp lags": func(g *grid, profile string) string {
+			stamp := filepath.Join(profile, "outbox", "stamp")
+			unlock, err := plain.Lock(within(g.t, ample), stamp) // as by a process that saves another trade
+			g.must(err)
+			g.order(profile, "order", body)
+			unlock()
+			deleteSlips(g, profile)
+			return profile
+		},
+		"the slip was recovered": func(g *grid, profile string) string {
+			restored := g.backUp(profile)
+			g.retryGives(restored, g.order(profile, "order", body))
+			deleteSlips(g, restored)
+			return restored
+		},
+		"an old stamp is copied over": func(g *grid, profile string) string {
+			backup := g.backUp(profile)
+			g.order(profile, "order", body)
+			g.must(exec.Command("cp", "-a", backup+"/.", profile).Run())
+			g.recoverOutbox(profile)
+			deleteSlips(g, profile)
+			return profile
+		},
+		"the receipt never came": func(g *grid, profile string) string {
+			g.leavePending(profile, true)
+			deleteSlips(g, profile)
+			return profile
+		},
+		"a pruned outbox is moved": func(g *grid, profile string) string {
+			g.order(profile, "order", body)
+			g.tidy(profile)
+			return g.backUp(profile)
+		},
+		"a pruned outbox is recovered": func(g *grid, profile string) string {
+			g.order(profile, "order", body)
+			g.tidy(profile)
+			g.recoverOutbox(profile)
+			return profile
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGrid(t)
+			_, o := g.start(tradeAndFree(g, g.install(1)))
+			o.WaitUpTo(ample)
+			g.answers(o, body, 2, "")
+		})
+	}
+}
+
+func TestAnAcceptanceIsKnownAfterItsSlipIsDeleted(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	for _, left := range []time.Duration{-time.Minute, time.Hour} {
+		offer := g.offerToAnn(time.Now().Add(left))
+		first := g.saveOffer(profile, offer)
+		for _, caller := range []string{"", "another"} {
+			g.tidy(profile)
+			if again, err := deal.AcceptAs(within(t, ample), g.startOnLongLedger(profile), offer, caller); again == nil || again.ID != first.ID || err == nil {
+				t.Errorf("with %v left, the repeat is not answered as one: %v", left, err)
+			}
+		}
+	}
+}
+
+func TestAnOutboxHasOnlyTheReferencesThatItHolds(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", body)
+	_, moved := g.start(g.backUp(profile))
+	for reference, want := range map[string]bool{"order": true, "new": false} {
+		if drafted, saved := moved.Has(reference); drafted != want || saved != want {
+			t.Errorf("%q is drafted: %t, and saved: %t", reference, drafted, saved)
+		}
+	}
+}
+
+func TestAnEmptyOutboxSearchesAShortLedgerHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", body)
+	dir := filepath.Join(profile, "outbox")
+	g.must(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
+	_, o := g.start(profile)
+	o.WaitUpTo(0)
+	if _, err := o.SubmitTo(within(t, ample), "order", "bob", always([]byte("changed"))); !errors.Is(err, client.ErrReplayed) {
+		t.Errorf("another body under the reference gives %v", err)
+	}
+}
+
+func TestRemovingADamagedDraftDoesNotDoubleItsTrade(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.leavePending(profile, true)
+	slip, _ := onlySlip(t, filepath.Join(profile, "outbox"))
+	g.must(os.WriteFile(slip, []byte("damaged"), 0o600))
+	o := g.startOnLongLedger(profile)
+	if _, err := o.Flush(within(t, ample)); err == nil {
+		t.Error("the damage is not reported")
+	}
+	g.must(os.Remove(slip))
+	g.answers(o, body, 1, "")
+}
