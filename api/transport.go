@@ -83,6 +83,10 @@ func (t *transport) connect(ctx context.Context, protocols []string) (*tls.Conn,
 func (t *transport) acquire(ctx context.Context) (*link, error) {
 	t.mu.Lock()
 	i := slices.IndexFunc(t.links, func(l *link) bool { return l.calls < callsPerLink })
+	if err := ctx.Err(); i < 0 && err != nil { // the client may have been closed since, and nothing would end the dial
+		t.mu.Unlock()
+		return nil, err
+	}
 	if i < 0 {
 		// Unless it is a fallback, the dial outlives this call, so that a slow handshake need not be begun again by the next.
 		dialling, cancel := context.WithCancel(context.Background())

@@ -74,8 +74,12 @@ func (o *Outbox) SavedAs(given Order) (ID, bool) {
 	if err != nil || s.Draft != nil {
 		return ID{}, false
 	}
+	return s.ID, o.isTradeOf(ord, s)
+}
+
+func (o *Outbox) isTradeOf(ord *order, s *slip) bool {
 	_, _, ok, _ := o.match(ord, func(keys *Keys, to Address, body []byte) bool { return s.Trade == o.summary(keys, s.ID, to, body) })
-	return s.ID, ok
+	return ok
 }
 
 // Recovered reports whether a reference was read back from the ledger, so that the caller's own record of it may be lost too.

@@ -75,7 +75,7 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			anothers, err = m.bindsParties(ctx, t)
 		}
 		if anothers && !o.freedBySibling(t.ID) {
-			ord.ofSibling = t
+			ord.ofSibling, err = t, o.keep(ctx, t)
 		} else if t != nil && err == nil && !anothers {
 			found, err = true, o.keep(ctx, t)
 		}
@@ -83,7 +83,10 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			return false, o.unanswered(err)
 		}
 	}
-	return found, nil
+	if found {
+		return true, undecided(o.reviveCommon(ctx, ord))
+	}
+	return false, nil
 }
 
 // savedBy returns the trade that one of the member's keys has made of an order.
@@ -97,15 +100,14 @@ func (o *Outbox) savedBy(ctx context.Context, ord *order, keys *Keys) (*Trade, e
 
 // isRepeat reports whether an order's receipt was another's first.
 func (o *Outbox) isRepeat(ord *order, s *slip, receipt *Receipt) (bool, error) {
-	hadBefore := s.Draft == nil || s.repeated || s.fresh && receipt.Position < ord.end
 	if !s.ID.Undated() { // an earlier build made it
-		return hadBefore, nil
+		return receipt.Repeated, nil
 	} else if s.fresh {
-		return hadBefore && ord.Caller == "", nil
+		return receipt.Repeated && ord.Caller == "", nil
 	}
 	for _, keys := range o.member.allKeys() {
 		if origin, ok, err := o.origin(ord, keys); err != nil || ok && keys.IDOf(o.member.ledger.verifier.Ledger(), origin) == s.ID {
-			return hadBefore && ord.Caller == "", err
+			return receipt.Repeated && ord.Caller == "", err
 		}
 	}
 	return true, nil

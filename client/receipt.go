@@ -31,6 +31,8 @@ type Receipt struct {
 	// Unanchored says that only the chain key vouches for the receipt's committee, so a thief of that key's
 	// old shares could have forged it. Only VerifyReceipt sets it. [Anchor.VerifyReceipt] rules that out.
 	Unanchored bool
+	// Repeated says that the trade was saved before the call that gave this receipt. Only an Outbox sets it.
+	Repeated bool
 
 	ledger   digest.Hash
 	proof    []byte

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -42,6 +42,11 @@ func (o *Outbox) keep(ctx context.Context, t *Trade) error {
 			return err
 		case t.mark == nil:
 			path = o.twinPath(keys, t.To, t.Body)
+		case binds && o.ofSibling(t):
+			path = o.pathIn(besideFolder, *t.mark)
+			if stamp, _ := o.stamp(); stamp.State == member.ProbablyNew {
+				path = o.pathIn(beforeFolder, *t.mark)
+			}
 		case binds:
 			path = o.markedPath(*t.mark)
 		default:
@@ -142,6 +147,9 @@ func (o *Outbox) recovered(ctx context.Context, ord *order, void *slip) (*slip, 
 	if err := o.reviveCommon(ctx, ord); err != nil {
 		return nil, undecided(err)
 	}
+	if err := o.checkNotEarlier(ord); err != nil && !o.Recovered(ord.Reference) {
+		return nil, err
+	}
 	if _, err := os.Stat(filepath.Join(o.dir, recoveredFolder)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -189,13 +197,10 @@ func (o *Outbox) checkNoTwin(ctx context.Context, ord *order) (err error) {
 // known returns the IDs of the trades that the outbox has made and still has, with their marks, or has forgotten. What it cannot read is searched for again.
 func (o *Outbox) known() map[ID]*share.Mark {
 	ids := make(map[ID]*share.Mark)
-	files, _ := os.ReadDir(o.dir)
-	for _, f := range files {
-		if !strings.HasSuffix(f.Name(), slipSuffix) {
-			continue
-		}
-		if s, err := o.load(filepath.Join(o.dir, f.Name())); err == nil {
-			ids[s.ID] = new(markAt(f.Name()))
+	paths, _ := slipsIn(o.dir)
+	for _, path := range paths {
+		if s, err := o.load(path); err == nil {
+			ids[s.ID] = new(markAt(path))
 		}
 	}
 	forgotten, _ := os.ReadFile(filepath.Join(o.dir, forgottenFile))
@@ -239,7 +244,7 @@ func markOf(reference string) share.Mark {
 }
 
 func (o *Outbox) markedPath(mark share.Mark) string {
-	return filepath.Join(o.dir, recoveredFolder, hex.EncodeToString(mark[:])+slipSuffix)
+	return o.pathIn(recoveredFolder, mark)
 }
 
 func (o *Outbox) twinPath(keys *Keys, to Address, body []byte) string {

@@ -171,7 +171,7 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 		}
 		errDated := errors.New("the trade has a random ID")
 		err := o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
-			if t.mark == nil || o.ofSibling(t) || o.hasHad(t) {
+			if t.mark == nil || o.hasHad(t) {
 				return nil
 			} else if !t.ID.Undated() {
 				return errDated
@@ -191,6 +191,11 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 		}
 	}
 	if stamp.State == member.ProbablyNew {
+		if member.IsProfilesOutbox(o.dir) { // that is made with a stamp, so it has been lost
+			if err := o.adoptAll(); err != nil {
+				return stamp.State, err
+			}
+		}
 		return member.Complete, o.writeStamp(next)
 	} else if now, err := o.stamp(); err == nil && now == stamp && next != stamp {
 		_ = o.writeStamp(next) // an earlier position is as safe
@@ -261,6 +266,9 @@ func (o *Outbox) scan(ctx context.Context, from, end uint64, intact bool) (found
 		found++
 		return o.writeStamp(member.Stamp{State: member.Restored, Position: t.Position})
 	})
+	if err == nil {
+		err = o.adoptAll()
+	}
 	if err != nil {
 		return found, err
 	}

@@ -108,12 +108,16 @@ func (o *Outbox) freedUnanswered(ctx context.Context, ord *order, id ID) (bool, 
 	return true, o.addUse(member.Use{Mark: *t.mark, Salt: saltAfter(id), Position: t.Position})
 }
 
-// reviveCommon reads a common order's trade back if its slip was deleted.
+// reviveCommon reads a common order's trade back if its slip was deleted, or takes a sibling's.
 func (o *Outbox) reviveCommon(ctx context.Context, ord *order) error {
 	if !ord.Common {
 		return nil
 	}
-	last, err := o.lastUse(markOf(ord.Reference))
+	mark := markOf(ord.Reference)
+	if err := cmp.Or(o.adopt(o.pathIn(beforeFolder, mark)), o.adopt(o.pathIn(besideFolder, mark))); err != nil {
+		return err
+	}
+	last, err := o.lastUse(mark)
 	if held, _ := o.Has(ord.Reference); held || last.Position == 0 {
 		return err
 	}

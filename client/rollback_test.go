@@ -184,6 +184,10 @@ func TestASnapshotOfATidiedOutboxIsRecovered(t *testing.T) {
 	g.tidy(profile)
 	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox")), exec.Command("cp", "-al", filepath.Join(profile, "outbox"), snapshot).Run())
 	first := g.order(profile, "order", body)
-	g.recoverOutbox(snapshot)
-	g.retryGives(snapshot, first)
+	undated := filepath.Join(t.TempDir(), "copy")
+	g.must(exec.Command("cp", "-r", snapshot, undated).Run())
+	for _, restored := range []string{undated, snapshot} {
+		g.recoverOutbox(restored)
+		g.retryGives(restored, first)
+	}
 }

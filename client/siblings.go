@@ -24,7 +24,7 @@ var errFreed = errors.New("that outbox has forgotten the reference, so submit th
 
 func errOfSibling(t *Trade) error {
 	return code.Replayed.Errorf("another outbox of this member has saved an equal trade, %v, under this reference, so this call made none. "+
-		"If this is a retry, that trade stands, and `sealed member recover --from %d` adopts it. If it is a second trade, give it another reference", t.ID, t.Position)
+		"If this is a retry, that trade stands, and `sealed member recover` adopts it. If it is a second trade, give it another reference", t.ID)
 }
 
 // outgoing returns a slip's draft as this outbox sends it.
@@ -65,6 +65,8 @@ func (o *Outbox) checkOwn(ctx context.Context, path string, s *slip, receipt *Re
 	if o.freedBySibling(t.ID) {
 		refusal = fmt.Errorf("%w; %w", code.Replayed.Errorf("another outbox of this member has saved an equal trade, %v", t.ID), errFreed)
 		err = o.addUse(member.Use{Mark: *t.mark, Salt: saltAfter(t.ID), Position: t.Position})
+	} else {
+		err = o.keep(ctx, t)
 	}
 	if err := cmp.Or(err, o.discard(ctx, path, s)); err != nil {
 		return fmt.Errorf("writing to the outbox: %w", err)

@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/ops/agent"
 )
 
@@ -87,8 +90,54 @@ func TestTwoOutboxesMayGiveAReferenceToDifferentTrades(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	profile := g.install(1)
-	g.order(profile, "order", body)
-	g.answers(g.another(profile, filepath.Join(t.TempDir(), "outbox")), []byte("another"), 2, "")
+	other, restored := g.install(1), g.backUp(profile)
+	first := g.order(profile, "order", body)
+	g.answers(g.another(other, filepath.Join(other, "outbox")), []byte("another"), 2, "")
+	g.recoverOutbox(restored)
+	g.retryGives(restored, first)
+}
+
+func TestAnOutboxThatIsLostAfterAMoveKnowsItsTrades(t *testing.T) {
+	t.Parallel()
+	for folder, unrecovered := range map[string]client.Code{"outbox": "", "elsewhere": client.ErrReplayed} {
+		g := newGrid(t)
+		profile := g.install(1)
+		g.order(profile, "order", body)
+		profile = g.backUp(profile)
+		g.must(os.RemoveAll(filepath.Join(profile, "outbox")), os.Mkdir(filepath.Join(profile, "outbox"), 0o700))
+		o := g.another(profile, filepath.Join(profile, folder))
+		if r, err := o.SubmitTo(within(t, ample), "order", "bob", always([]byte("changed"))); r != nil || !errors.Is(err, client.ErrReplayed) {
+			t.Errorf("in %s, another body gives %v", folder, err)
+		}
+		g.answers(o, body, 1, unrecovered)
+		_, err := o.Recover(within(t, ample), 0)
+		g.must(err)
+		g.answers(o, body, 1, "")
+	}
+}
+
+func TestAnotherOutboxsAcceptanceIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	offer := g.offerToAnn(time.Now().Add(time.Hour))
+	for i, want := range []client.Code{"", client.ErrReplayed} {
+		profile := g.install(1)
+		r, err := deal.AcceptAs(within(t, ample), g.another(profile, filepath.Join(profile, "outbox")), offer, fmt.Sprint(i))
+		if client.CodeOf(err) != want || r == nil || r.Position != 1 {
+			t.Errorf("acceptance %d gives %v", i, err)
+		}
+	}
+}
+
+func TestAReceiptSaysIfItIsARepeat(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	for i, dir := range []string{profile, profile, g.backUp(profile)} {
+		if r := g.order(dir, "order", body); r.Repeated != (i > 0) {
+			t.Errorf("call %d is a repeat: %t", i, r.Repeated)
+		}
+	}
 }
 
 func TestAFolderThatIsMadeWhereOneWasLostContinuesIt(t *testing.T) {

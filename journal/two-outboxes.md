@@ -23,7 +23,7 @@ A new folder with an equal order is either a second outbox or the heir of a lost
 - **The ciphertext's nonce carries it** ([the bytes](../docs/spec/sharing.md#splitting)). No reader checks that nonce, so no format changes. The first guess was the split's salt, which is never published.
 - **The refusal** is `replayed` with the receipt. It leaves no slip, so `member recover` can adopt the trade, and `Forget` or another reference makes a second.
 - **A profile lists its outboxes.** If one of them has forgotten the trade, the order is no retry, and is saved under the next salt.
-- **The search at the start** passes over other lineages. Two outboxes can so again use a reference for different trades.
+- **The search at the start** keeps other lineages' trades apart. Two outboxes can so again use a reference for different trades. A new folder still refuses the references that it finds, and a profile's emptied one adopts them, as in e4252846.
 - **Acceptances and voids** are one act wherever they are made, and take any outbox's receipt.
 
 ## What it costs
@@ -32,11 +32,13 @@ A new folder with an equal order is either a second outbox or the heir of a lost
 - Another outbox's trade passes for the outbox's own once in 2²⁴. An earlier build's passes for another's once in 2¹⁶, and is then refused with its receipt.
 - `stamp.sent`, of 128 KB at most, lists the splits that the folder has made. Only a receipt of any other split costs a read, so a retry in an overload sends no more than before.
 
-## A wrong guess
+## Wrong guesses
+
+The search at first passed over other lineages. A tester, a model, showed that a moved profile whose outbox was lost then disowned its own trades for good, and that a standby called a binding deal expired. A recovery also let another's trade displace the outbox's own.
 
 The agent took any `replayed` with a receipt for a repeated acceptance, so at first a refused order left its queue as if it were saved (`TestAnAgentListsAnOrderThatAnotherOutboxHasSavedAsFailed`).
 
 ## What remains
 
-- A copy is the same outbox, and a recovery adopts all that it finds, since both must give a retry its receipt. `submit` then says that it made no new trade, and `SubmitOrRepeat` reports it.
+- A copy is the same outbox, and a recovery adopts all that it finds, since both must give a retry its receipt. `submit` then says that it made no new trade, the agent sends `Idempotent-Replayed`, and the SDK sets `Receipt.Repeated`.
 - `Forget` is on no ledger, so another device still refuses the equal order.

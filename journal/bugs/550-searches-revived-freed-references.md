@@ -8,7 +8,7 @@
 
 **Cause.** Parallel writers left the stamp behind the last receipt, and the search from there took a deleted slip for a lost one. A recovered slip had a second file. A pruned folder looked like a backup that had missed its files.
 
-**Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A folder that changed after its stamp was pruned, and vouches for the stamp's position.
+**Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A folder that changed after its stamp was pruned, and vouches for the stamp's position. At first a copy with fresh times did too, which doubled a retry.
 
 The same tester then found two trades that the list of uses lacked, so that the next order took their ID. A search now lists a slip that is newer than a restored stamp. And each draft is listed before it is sent: if its slip was deleted with no receipt, the next equal order looks it up, and takes another ID if it is saved. A slip that was seen damaged is exempt, since its owner removes it to retry.
 

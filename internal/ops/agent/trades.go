@@ -45,8 +45,9 @@ func (s Saving) until() time.Time { return time.Now().Add(time.Duration(s.Wait) 
 
 // An outcome is a receipt, or the entry of a request that is still queued.
 type outcome struct {
-	Status int
-	Body   any
+	Status   int
+	Replayed bool `header:"Idempotent-Replayed" doc:"Whether the key had its trade before this request."`
+	Body     any
 }
 
 func outcomes(api huma.API) map[string]*huma.Response {
@@ -182,9 +183,9 @@ func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcom
 	case err != nil:
 		return nil, problemWith(receipt, err)
 	case queued != nil:
-		return &outcome{http.StatusAccepted, queued}, nil
+		return &outcome{Status: http.StatusAccepted, Body: queued}, nil
 	}
-	return &outcome{http.StatusOK, receipt}, nil
+	return &outcome{http.StatusOK, receipt.Repeated, receipt}, nil
 }
 
 func (a *Agent) send(ctx context.Context, r *request) (*client.Receipt, error) {

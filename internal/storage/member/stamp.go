@@ -61,8 +61,7 @@ func MakeOutbox(dir string) error {
 	if err != nil {
 		return err
 	}
-	_, err = os.Stat(filepath.Join(filepath.Dir(dir), settingsFile))
-	ofProfile := err == nil && filepath.Base(dir) == OutboxFolder
+	ofProfile := IsProfilesOutbox(dir)
 	err = checkNotEmpty(dir)
 	missing, empty := errors.Is(err, fs.ErrNotExist), err == io.EOF
 
@@ -79,6 +78,15 @@ func MakeOutbox(dir string) error {
 		return Stamp{State: ProbablyNew}.Write(dir)
 	}
 	return nil
+}
+
+// IsProfilesOutbox reports whether a folder is a profile's own outbox.
+func IsProfilesOutbox(dir string) bool {
+	dir, err := plain.Abs(dir)
+	if err == nil {
+		_, err = os.Stat(filepath.Join(filepath.Dir(dir), settingsFile))
+	}
+	return err == nil && filepath.Base(dir) == OutboxFolder
 }
 
 // checkNotEmpty returns io.EOF for an empty folder.
@@ -121,7 +129,7 @@ func ReadStamp(dir string) (Stamp, error) {
 	if r.File != plain.Identity(f) || r.State > ProbablyNew {
 		r.State = Restored
 	}
-	if len(listed) == 0 && prunedSince(dir, f) {
+	if len(listed) == 0 && prunedSince(dir, f, r.File) {
 		listed = []uint64{r.Position}
 	}
 	// A snapshot of hard links shares the stamp, which so moves on without its slips. If not even position 0 is listed, the folder was only tidied.
@@ -132,14 +140,19 @@ func ReadStamp(dir string) (Stamp, error) {
 }
 
 // prunedSince reports whether an outbox's list of files is as new as its stamp. Slips that it lacks were then
-// deleted, and not missed by a backup, which would keep the time of the folder as it listed it.
-func prunedSince(dir string, stamp *os.File) bool {
+// deleted, and not missed by a backup, which would keep the time of the folder as it listed it. The times
+// of a copy say so only if they were kept, and so are older than the copy.
+func prunedSince(dir string, stamp *os.File, original uint64) bool {
 	folder, err := os.Stat(dir)
 	if err != nil {
 		return false
 	}
 	file, err := stamp.Stat()
-	return err == nil && !file.ModTime().After(folder.ModTime())
+	if err != nil || file.ModTime().After(folder.ModTime()) {
+		return false
+	}
+	born := plain.Identity(stamp)
+	return born != 0 && (born == original || uint64(file.ModTime().UnixNano()) < born)
 }
 
 // readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.

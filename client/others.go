@@ -1,0 +1,112 @@
+package client
+
+import (
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+// The slips of siblings' trades lie apart, until a recovery says that this outbox stands in for those.
+const (
+	// besideFolder holds those that were saved while this outbox existed. Their references are free here.
+	besideFolder = "others"
+	// beforeFolder holds those that a new outbox has found. It may be their heir, so it refuses their references.
+	beforeFolder = "earlier"
+)
+
+func (o *Outbox) pathIn(folder string, mark share.Mark) string {
+	return filepath.Join(o.dir, folder, hex.EncodeToString(mark[:])+slipSuffix)
+}
+
+// checkNotEarlier refuses an order whose reference an earlier outbox has.
+func (o *Outbox) checkNotEarlier(ord *order) error {
+	s, err := o.load(o.pathIn(beforeFolder, markOf(ord.Reference)))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && o.freedBySibling(s.ID) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !o.isTradeOf(ord, s) {
+		return code.Replayed.Errorf("the reference %q belongs to a different trade, %v, of an earlier outbox of this member; give each trade its own", ord.Reference, s.ID)
+	}
+	ord.ofSibling = &Trade{Entry: Entry{ID: s.ID}}
+	return errOfSibling(ord.ofSibling)
+}
+
+// adoptAll makes the siblings' trades the outbox's own, except where that has a trade under the same reference.
+func (o *Outbox) adoptAll() error {
+	var own map[share.Mark]bool
+	for _, folder := range []string{besideFolder, beforeFolder} {
+		paths, err := slipsIn(filepath.Join(o.dir, folder))
+		if len(paths) > 0 && own == nil {
+			own, err = o.marks()
+		}
+		for _, path := range paths {
+			if err == nil && (own[markAt(path)] || o.isFreed(path)) {
+				err = os.RemoveAll(path)
+			} else if err == nil {
+				err = o.adopt(path)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) isFreed(path string) bool {
+	s, err := o.load(path)
+	return err == nil && o.freedBySibling(s.ID)
+}
+
+func (o *Outbox) marks() (map[share.Mark]bool, error) {
+	paths, err := slipsIn(o.dir)
+	marks := make(map[share.Mark]bool, len(paths))
+	for _, path := range paths {
+		marks[markAt(path)] = true
+	}
+	return marks, err
+}
+
+// adopt moves a sibling's slip, if it exists, among the recovered ones.
+func (o *Outbox) adopt(path string) error {
+	s, err := o.load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := plain.MakeDir(filepath.Join(o.dir, recoveredFolder)); err != nil {
+		return err
+	}
+	err = plain.Create(o.markedPath(markAt(path)), wire.Marshal(s))
+	if err == nil {
+		o.noteSaved(new(markAt(path)), s.ID, 0)
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.RemoveAll(path)
+}
+
+// slipsIn returns the paths of the slips in a folder, which need not exist.
+func slipsIn(dir string) (paths []string, _ error) {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, f := range files {
+		if strings.HasSuffix(f.Name(), slipSuffix) {
+			paths = append(paths, filepath.Join(dir, f.Name()))
+		}
+	}
+	return paths, err
+}
