@@ -36,6 +36,9 @@ func TestAKeylessRepeatIsRefusedIfTheAnswerWasNotRead(t *testing.T) {
 	if status := call(keylessTrade, "", []byte("unread"), &problem); status != 409 || problem.SavedAs == nil {
 		t.Errorf("the repeat gets %d and %+v", status, problem)
 	}
+	if status := g.serveAgent(g.backUp(profile))(keylessTrade, "", []byte("unread"), nil); status != 409 {
+		t.Errorf("after a restart it gets %d", status)
+	}
 }
 
 func TestAKeylessRepeatIsRefusedIfTheAgentDiedBeforeItsAnswer(t *testing.T) {

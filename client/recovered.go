@@ -194,13 +194,16 @@ func (o *Outbox) checkNoTwin(ctx context.Context, ord *order) (err error) {
 		"If this is a retry, that trade stands. If it is a second trade, remove %s and submit it again", s.ID, ord.Reference, twin)
 }
 
-// known returns the IDs of the trades that the outbox has made and still has, with their marks, or has forgotten. What it cannot read is searched for again.
+// known returns the IDs of the trades that the outbox has made and still has, or has forgotten, with the marks of the saved slips.
+// What it cannot read is searched for again.
 func (o *Outbox) known() map[ID]*share.Mark {
 	ids := make(map[ID]*share.Mark)
 	paths, _ := slipsIn(o.dir)
 	for _, path := range paths {
-		if s, err := o.load(path); err == nil {
+		if s, err := o.load(path); err == nil && s.Draft == nil {
 			ids[s.ID] = new(markAt(path))
+		} else if err == nil {
+			ids[s.ID] = nil // a sibling may have saved it
 		}
 	}
 	forgotten, _ := os.ReadFile(filepath.Join(o.dir, forgottenFile))

@@ -257,7 +257,7 @@ func (o *Outbox) scan(ctx context.Context, from, end uint64, intact bool) (found
 		return 0, err
 	}
 	err = o.eachUnknown(ctx, from, func(t *Trade) error {
-		if intact && t.mark != nil && o.hasHad(t) {
+		if intact && t.mark != nil && o.lists(*t.mark, t.ID) {
 			return nil
 		}
 		if err := o.keep(ctx, t); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -52,6 +53,18 @@ func (o *Outbox) noteSaved(mark *share.Mark, id ID, position uint64) {
 	}
 }
 
+// noteVoid sees to it that deleting a void trade's slip frees its reference.
+func (o *Outbox) noteVoid(reference string, receipt *Receipt) {
+	mark := markOf(reference)
+	if s, _ := o.load(o.path(reference)); s == nil || s.ID != receipt.ID {
+		return
+	}
+	if !o.lists(mark, receipt.ID) {
+		o.noteSaved(&mark, receipt.ID, receipt.Position)
+	}
+	_ = os.Remove(o.markedPath(mark) + voidSuffix) // there may be none
+}
+
 // noteFreed gives a mark a random salt, since its last trade may be one that the outbox never had a receipt for.
 func (o *Outbox) noteFreed(mark share.Mark) error {
 	u := member.Use{Mark: mark}
@@ -61,7 +74,7 @@ func (o *Outbox) noteFreed(mark share.Mark) error {
 
 // hasHad reports whether the outbox has had a trade's slip, though that may have been deleted since.
 func (o *Outbox) hasHad(t *Trade) bool {
-	return o.lists(*t.mark, t.ID) || o.lists(draftMark(t.ID), t.ID) && !o.ofSibling(t) && !o.wasDamaged(*t.mark)
+	return o.lists(*t.mark, t.ID) || o.hasDrafted(t.ID) && !o.ofSibling(t) && !o.wasDamaged(*t.mark)
 }
 
 func (o *Outbox) lists(mark share.Mark, id ID) bool {
@@ -72,9 +85,24 @@ func (o *Outbox) lists(mark share.Mark, id ID) bool {
 // draftMark lists a draft apart from its reference, since only a trade that is saved may change the next one's salt.
 func draftMark(id ID) share.Mark { return saltAfter(id) }
 
-// noteDrafted must follow the writing of a draft's slip. A failure is no reason to hold the trade back.
-func (o *Outbox) noteDrafted(id ID) {
-	_ = o.addUse(member.Use{Mark: draftMark(id), Salt: saltAfter(id)})
+// noteDrafted must come between the writing of a draft's slip and its sending.
+func (o *Outbox) noteDrafted(id ID) error {
+	return o.addUse(member.Use{Mark: draftMark(id), Position: o.changedAt()})
+}
+
+// hasDrafted reports whether the folder has held a draft. A snapshot can have a later stamp than its files, and then has an earlier time.
+func (o *Outbox) hasDrafted(id ID) bool {
+	uses, _ := o.uses.Of(draftMark(id))
+	return len(uses) > 0 && uses[0].Position <= o.changedAt()
+}
+
+// changedAt returns when the folder's list of files last changed, in nanoseconds, or zero.
+func (o *Outbox) changedAt() uint64 {
+	info, err := os.Stat(o.dir)
+	if err != nil {
+		return 0
+	}
+	return uint64(info.ModTime().UnixNano())
 }
 
 func damageMark(mark share.Mark) share.Mark {
@@ -94,7 +122,7 @@ func (o *Outbox) wasDamaged(mark share.Mark) bool { return o.lists(damageMark(ma
 // freedUnanswered reports whether a new draft's ID is that of an earlier one, which was saved, and whose
 // slip was deleted though its receipt never came. It then records that use, so that the next draft has another ID.
 func (o *Outbox) freedUnanswered(ctx context.Context, ord *order, id ID) (bool, error) {
-	if ord.Common || !o.lists(draftMark(id), id) || o.wasDamaged(markOf(ord.Reference)) {
+	if ord.Common || !o.hasDrafted(id) || o.wasDamaged(markOf(ord.Reference)) {
 		return false, nil
 	} else if held, _ := o.Has(ord.Reference); held {
 		return false, nil

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -125,4 +126,37 @@ func TestRemovingADamagedDraftDoesNotDoubleItsTrade(t *testing.T) {
 	}
 	g.must(os.Remove(slip))
 	g.answers(o, body, 1, "")
+}
+
+func TestASnapshotFromBeforeADraftDoublesNothing(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, snapshot := g.install(1), filepath.Join(t.TempDir(), "snapshot")
+	g.must(exec.Command("cp", "-al", profile, snapshot).Run())
+	time.Sleep(20 * time.Millisecond) // the kernel dates files by a coarse clock
+	g.leavePending(profile, true)
+	g.answers(g.startOnLongLedger(snapshot), body, 1, "")
+}
+
+func TestDeletingAVoidTradesSlipFreesItsReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.inFlight(func() { g.replaceKeysOf("ann", profile) })
+	for range 2 {
+		g.answers(g.startOnLongLedger(profile), body, 1, client.ErrUnknownMember)
+	}
+	g.must(exec.Command("find", profile, "-name", "*.slip", "-delete").Run())
+	g.answers(g.startOnLongLedger(profile), body, 3, "") // the second is the placeholder
+}
+
+func TestASecondDeviceThatIsRecoveredSwallowsNoOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 559, `gets position 1 and <nil>`, func(t *testing.T) {
+		g := newGrid(t)
+		profile := g.install(1)
+		g.order(profile, "order", body)
+		_, o := g.start(restorations["the key in a new profile"](g, profile))
+		g.answers(o, body, 2, "")
+	})
 }

@@ -68,7 +68,9 @@ func TestACrashDoesNotMakeAnothersReceiptPass(t *testing.T) {
 		t.Errorf("Flush gives %d receipts, and %v", len(receipts), err)
 	}
 	_, o = g.start(retried)
-	g.answers(o, body, 1, client.ErrReplayed)
+	for range 2 {
+		g.answers(o, body, 1, client.ErrReplayed)
+	}
 	_, err := o.Recover(within(t, ample), 1)
 	g.must(err)
 	g.answers(o, body, 1, "")

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"tidewater.example/sealed/client"
 )
@@ -26,7 +27,7 @@ func (a *Agent) claim(reference, key string) error {
 	queued, unclaimed := a.queue.waits(reference), errors.Is(err, fs.ErrNotExist)
 	fate, id := a.outbox.Fate(reference) // after the queue, which an entry leaves once it is saved
 	switch {
-	case err == nil && key != "" && client.Spellings(first.Key)[0] == client.Spellings(key)[0]:
+	case err == nil && key != "" && slices.Contains(client.Spellings(key), client.Spellings(first.Key)[0]):
 		return a.bindKey(key, reference)
 	case (unclaimed || errors.Is(err, errDamaged)) && a.answers.has("accept", key, reference) && (queued || fate != client.Unsent):
 		return nil
@@ -52,6 +53,14 @@ func (a *Agent) claimDecides(reference string, id client.ID) bool {
 	var first acceptor
 	_ = a.answers.read(answerName("acceptor", reference), &first) // e4252846 wrote none
 	return !first.InID || !id.Undated()
+}
+
+// callerOf returns the bare key of an acceptance, with its accents as the first request wrote them.
+func (a *Agent) callerOf(reference, key string) string {
+	var first acceptor
+	_ = a.answers.read(answerName("acceptor", reference), &first) // there may be none
+	spellings := client.Spellings(key)
+	return spellings[max(slices.Index(spellings, client.Spellings(first.Key)[0]), 0)]
 }
 
 func (a *Agent) acceptedWithNoKey(reference string) bool {

@@ -125,7 +125,7 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	defer cancel()
 	r := &request{
 		OutboxEntry: OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker},
-		Body:        mustMarshal(offer), Caller: client.Spellings(in.Key)[0],
+		Body:        mustMarshal(offer), Caller: a.callerOf(offer.Reference(), in.Key),
 	}
 	if !a.queue.waits(r.Key) { // or else that entry's outcome is the answer
 		if err := a.unlessAwaitingDecree(deal.CheckAcceptableAs(checking, a.outbox, offer, r.Caller)); client.IsFinal(err) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
 
 // deliveries follows the answers to trades with no key. Two equal requests are two trades, unless the
@@ -32,13 +33,27 @@ func (d *deliveries) path(owed delivery) string {
 func openDeliveries(dir string, lost func(content, key string)) *deliveries {
 	_ = os.Mkdir(dir, 0o700) // an agent starts on a full disk too
 	files, _ := os.ReadDir(dir)
+	d := &deliveries{dir: dir, lost: lost, last: make(map[net.Conn]delivery)}
 	for _, f := range files {
-		if content, key, ok := strings.Cut(f.Name(), "-"); ok {
-			lost(content, key)
-			_ = os.Remove(filepath.Join(dir, f.Name())) // or else the next run reports it again
+		name, reported := strings.CutSuffix(f.Name(), lostSuffix)
+		content, key, _ := strings.Cut(name, "-")
+		info, err := f.Info()
+		_ = os.Remove(filepath.Join(dir, f.Name())) // or else the next run reports it again
+		if !reported || err == nil && time.Since(info.ModTime()) < lingering {
+			d.noteLost(delivery{content, key})
 		}
 	}
-	return &deliveries{dir: dir, lost: lost, last: make(map[net.Conn]delivery)}
+	return d
+}
+
+// lostSuffix marks the file of an answer that is lost, which stays while a repeat is refused.
+const lostSuffix = ".lost"
+
+func (d *deliveries) noteLost(owed delivery) {
+	path := d.path(owed) + lostSuffix
+	_ = os.WriteFile(path, nil, 0o600) // or else only this run knows
+	time.AfterFunc(lingering, func() { os.Remove(path) })
+	d.lost(owed.content, owed.key)
 }
 
 type connKey struct{}
@@ -83,7 +98,7 @@ func (d *deliveries) probe(matches func(net.Conn, delivery) bool) {
 			continue
 		}
 		if _, err := c.Write(nil); err != nil && !errors.Is(err, net.ErrClosed) {
-			d.lost(owed.content, owed.key)
+			d.noteLost(owed)
 		}
 	}
 }

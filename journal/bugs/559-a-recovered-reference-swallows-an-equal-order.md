@@ -1,0 +1,13 @@
+# 559. A recovered reference swallows an equal order
+
+**Status: open.**
+
+**Found by.** An independent tester, a model, on real processes. e4252846 does the same.
+
+**How it showed.** A second device was given the member's key. Its first order equalled one of the first device's under the same reference, and got that receipt. So did a standing order after a recovery, whose slip in `recovered` had not been deleted with the others.
+
+**Cause.** That device has the very files of a member that is restored from its key, whose retry must get its first receipt (N75, N76).
+
+**Tried.** [Lineages](../two-outboxes.md) tell that another outbox made the trade, but not whether that one is lost. Passing over such trades doubled a moved profile's retries, and was undone. The answer now says that it is a repeat, in the command, the agent and the SDK.
+
+**Tests.** `TestAReceiptSaysIfItIsARepeat`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder` is expected to fail.
