@@ -20,6 +20,8 @@ const (
 	besideFolder = "others"
 	// beforeFolder holds those that a new outbox has found. It may be their heir, so it refuses their references.
 	beforeFolder = "earlier"
+	// adoptedFolder has an empty file for each such trade that was adopted, since a later one may take its place.
+	adoptedFolder = "adopted"
 )
 
 func (o *Outbox) pathIn(folder string, mark share.Mark) string {
@@ -47,7 +49,7 @@ func (o *Outbox) adoptAll() error {
 	for _, folder := range []string{besideFolder, beforeFolder} {
 		paths, err := slipsIn(filepath.Join(o.dir, folder))
 		if len(paths) > 0 && own == nil {
-			own, err = o.marks()
+			own, err = o.ownMarks()
 		}
 		for _, path := range paths {
 			if err == nil && (own[markAt(path)] || o.isFreed(path)) {
@@ -68,11 +70,19 @@ func (o *Outbox) isFreed(path string) bool {
 	return err == nil && o.freedBySibling(s.ID)
 }
 
-func (o *Outbox) marks() (map[share.Mark]bool, error) {
+func (o *Outbox) wasAdopted(path string) bool {
+	s, err := o.load(path)
+	if err == nil {
+		_, err = os.Stat(filepath.Join(o.dir, adoptedFolder, s.ID.String()))
+	}
+	return err == nil
+}
+
+func (o *Outbox) ownMarks() (map[share.Mark]bool, error) {
 	paths, err := slipsIn(o.dir)
 	marks := make(map[share.Mark]bool, len(paths))
 	for _, path := range paths {
-		marks[markAt(path)] = true
+		marks[markAt(path)] = !o.wasAdopted(path)
 	}
 	return marks, err
 }
@@ -85,10 +95,16 @@ func (o *Outbox) adopt(path string) error {
 	} else if err != nil {
 		return err
 	}
-	if err := plain.MakeDir(filepath.Join(o.dir, recoveredFolder)); err != nil {
+	adopted, recovered := filepath.Join(o.dir, adoptedFolder), o.markedPath(markAt(path))
+	err = errors.Join(plain.MakeDir(filepath.Dir(recovered)), plain.MakeDir(adopted), os.WriteFile(filepath.Join(adopted, s.ID.String()), nil, 0o600))
+	if err != nil {
 		return err
 	}
-	err = plain.Create(o.markedPath(markAt(path)), wire.Marshal(s))
+	write := plain.Create
+	if o.wasAdopted(recovered) {
+		write = plain.Replace
+	}
+	err = write(recovered, wire.Marshal(s))
 	if err == nil {
 		o.noteSaved(new(markAt(path)), s.ID, 0)
 	} else if !errors.Is(err, fs.ErrExist) {

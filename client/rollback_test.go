@@ -186,7 +186,7 @@ func TestASnapshotOfATidiedOutboxIsRecovered(t *testing.T) {
 	first := g.order(profile, "order", body)
 	undated := filepath.Join(t.TempDir(), "copy")
 	g.must(exec.Command("cp", "-r", snapshot, undated).Run())
-	for _, restored := range []string{undated, snapshot} {
+	for _, restored := range []string{g.backUp(undated), undated, snapshot} {
 		g.recoverOutbox(restored)
 		g.retryGives(restored, first)
 	}

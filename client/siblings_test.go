@@ -185,3 +185,19 @@ func TestAnAgentListsAnOrderThatAnotherOutboxHasSavedAsFailed(t *testing.T) {
 		t.Errorf("removing the entry gives %d", status)
 	}
 }
+
+func TestAStandbyAdoptsTheLatestTradeOfAReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	_, first := g.start(g.install(1))
+	standby := g.install(1)
+	for week := uint64(1); week <= 3; week++ {
+		weekly := fmt.Append(nil, week)
+		g.answers(first, weekly, week, "")
+		g.must(first.Forget("order"))
+		g.recoverOutbox(standby)
+		if week > 1 {
+			g.answers(g.startOnLongLedger(standby), weekly, week, "")
+		}
+	}
+}
