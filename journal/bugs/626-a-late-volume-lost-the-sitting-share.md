@@ -14,6 +14,8 @@
 
 **Fix.** Only an epoch's retirement erases unread. Otherwise each file is read first, and stays if it is later than anything that the node has held for that epoch, or holds other keys than the void ones. Each volume is still read apart from the other. A restart loads the twin.
 
+A tester of this fix had the twin's reads fail for 6 s, and it was erased all the same. A twin that cannot be read now stays too, unless the node has read or written it before, or holds that seat's keys.
+
 **Cost.** One more read before such an erasure or a mending. Lapsed keys that a node has never loaded stay until its restart, its next offer, or the end of their epoch.
 
-**Tests.** `TestATwinThatCameAfterTheStartGoesOnlyWithItsEpoch` and `TestALapsedOfferOnOneVolumeTakesNoOtherKeysWithIt` failed before the fix.
+**Tests.** `TestATwinThatCameAfterTheStartGoesOnlyWithItsEpoch`, `TestATwinThatWasNeverReadOutlastsALapsedOffer` and `TestALapsedOfferOnOneVolumeTakesNoOtherKeysWithIt` failed before the fix.

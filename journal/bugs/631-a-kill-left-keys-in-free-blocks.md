@@ -10,8 +10,10 @@
 
 **Fix.** The two files exchange their names, so the old one is the draft until it is overwritten. Drafts were already shredded with their epoch, by the next write, or for the key file at the next start. The folder is now synced first, since a loss of power could undo the exchange.
 
-Only Linux has that call, and NFS lacks it. There the rename stays. Flash and file systems that copy on write keep old blocks in any case.
+A tester of this fix found kills clean, but 3 of 16 losses of power left a share in free blocks: the draft's bytes had reached the device, and its inode had not. On Linux a secret's draft is now synced with zeros first.
 
-**Cost.** One more removal for each write of a secret, with no sync.
+Only Linux has the exchange, and NFS lacks it. There the rename stays. Flash and file systems that copy on write keep old blocks in any case.
 
-**Tests.** `TestTheNextWriteErasesWhatAKillLeftOfAReplacedSecret` failed before the fix. Simulated disks do not exchange, so no test cuts the power across one.
+**Cost.** One more sync and one removal for each write of a secret, so an offer waits for two more syncs. Simulated disks do not show that, and it was not measured.
+
+**Tests.** `TestTheNextWriteErasesWhatAKillLeftOfAReplacedSecret` and `TestASecretGoesOnlyIntoBlocksThatItsFileDurablyOwns` failed before the fix. Simulated disks do not exchange, so no test cuts the power across one.

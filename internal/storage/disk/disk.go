@@ -174,7 +174,7 @@ func replace(fsys FS, path string, data []byte, names exchanger) (err error) {
 	if err := ShredDraft(fsys, path); err != nil {
 		return err
 	}
-	if err := writeDraft(fsys, draft, data); err != nil {
+	if err := writeDraft(fsys, draft, data, names != nil); err != nil {
 		return err
 	}
 
@@ -208,7 +208,7 @@ func WriteAnew(fsys FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := writeDraft(fsys, path+DraftSuffix, data); err != nil {
+	if err := writeDraft(fsys, path+DraftSuffix, data, false); err != nil {
 		return err
 	}
 	if err := fsys.Rename(path+DraftSuffix, path); err != nil {
@@ -217,12 +217,18 @@ func WriteAnew(fsys FS, path string, data []byte) error {
 	return SyncDir(fsys, fsys.PathDir(path))
 }
 
-func writeDraft(fsys FS, draft string, data []byte) error {
+// writeDraft syncs zeros first for a secret. A loss of power amid a file's first sync can leave its blocks written and free.
+func writeDraft(fsys FS, draft string, data []byte, secret bool) error {
 	f, err := fsys.Create(draft, Category)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	if secret {
+		err = errors.Join(writeZeros(f, int64(len(data))), f.Sync())
+	}
+	if err == nil {
+		_, err = f.Write(data)
+	}
 	if err == nil {
 		err = f.Sync()
 	}

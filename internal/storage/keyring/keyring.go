@@ -80,7 +80,9 @@ func (r *Ring) Load(first uint64) (saved []byte, lost []string, err error) {
 			}
 		}
 	}
-	if err := r.remove(func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }, r.memory.lacks); err != nil {
+	unused := func(epoch uint64) bool { return parts[epoch] == nil && !r.lost[epoch] }
+	over := func(epoch uint64) bool { return unused(epoch) && epoch < first }
+	if err := errors.Join(r.remove(over, nil), r.remove(unused, r.memory.lacks)); err != nil {
 		return nil, nil, err
 	}
 	return join(parts), lost, nil
@@ -371,6 +373,12 @@ func (r *Ring) spares(f file, epoch uint64, needed need) (spared bool) {
 	wipe.Stack[wipe.Medium](func() {
 		data, err := disk.Read(f.fs, f.path)
 		defer clear(data)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
+			// The error may pass, and a twin may be later than an old data folder, unless that has the seat's keys too.
+			unknown := r.stale[f.path] || r.memory.lacks(epoch, new(handover.Saved))
+			spared = unknown && f.path == TwinPath(r.place.KeyFile, epoch) && !r.memory.isSeated(epoch)
+			return
+		}
 		var part handover.Saved
 		defer erasePart(&part)
 		spared = err == nil && wire.Unmarshal(data, &part) == nil && needed(epoch, &part)

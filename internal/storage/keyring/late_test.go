@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 )
@@ -32,5 +33,20 @@ func TestATwinThatCameAfterTheStartGoesOnlyWithItsEpoch(t *testing.T) {
 		if must(t, r.Retire(3)); len(holding(mem, 2)) > 0 {
 			t.Errorf("a folder %s: the twin outlasts its epoch", name)
 		}
+	}
+}
+
+// The data folder is old, with an offer that lapsed, and the error may pass.
+func TestATwinThatWasNeverReadOutlastsALapsedOffer(t *testing.T) {
+	mem := newDisk(t, saved(9, "", 2))
+	want, err := disk.Read(mem, TwinPath("/n/key", 2))
+	must(t, errors.Join(err, disk.Replace(mem, "/n/secrets-2", saved(2, "", 2))))
+	r := ringIn(unreadable{mem, namesOf(2)[1:]}, "/n")
+	_, _, err = r.Load(1)
+	must(t, err)
+	_, err = r.Mend()
+	must(t, errors.Join(err, r.Save(saved(10, "")), ringIn(unreadable{mem, namesOf(2)[1:]}, "/n").Drop(2, func(*handover.Secrets) bool { return true })))
+	if got, err := disk.Read(mem, TwinPath("/n/key", 2)); string(got) != string(want) {
+		t.Errorf("the twin is lost (%v)", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/base/wipe"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/storage/disk"
 )
@@ -39,6 +40,15 @@ func (m *memory) lacks(epoch uint64, part *handover.Saved) bool {
 	defer m.mu.Unlock()
 	progress, known := m.known[epoch]
 	return !known || part.Progress > progress
+}
+
+// isSeated reports whether the secrets that are held for an epoch are those of its seat, and no mere offer.
+func (m *memory) isSeated(epoch uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var part handover.Saved
+	defer erasePart(&part)
+	return wire.Unmarshal(m.held[epoch], &part) == nil && slices.ContainsFunc(part.Secrets, func(k *handover.Secrets) bool { return k.Seated })
 }
 
 // epochs returns those that are held, in rising order.
