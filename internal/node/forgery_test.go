@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/lab/sim"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
@@ -78,14 +79,65 @@ func TestDealersAgreeOnAForgingGatewayAfterRestarts(t *testing.T) {
 	inMesh(t, 7, func(w *mesh) {
 		w.order(1<<5 | 1<<6)
 		time.Sleep(5 * time.Second)
-		for seat := 1; seat < 7; seat++ {
-			w.process(seat).Crash()
-			w.process(seat).Start()
-			w.await(seat, "the restart", func(s *remote.StatusReply) bool { return s.Dealing })
+		w.wantRefusedAfterRestarts()
+	})
+}
+
+func (w *mesh) wantRefusedAfterRestarts() {
+	for seat := 1; seat < 7; seat++ {
+		w.process(seat).Crash()
+		w.process(seat).Start()
+		w.await(seat, "the restart", func(s *remote.StatusReply) bool { return s.Dealing })
+	}
+	time.Sleep(90 * time.Second) // an accuser repeats itself each minute
+	if _, acks := w.order(0); acks != 0 {
+		w.t.Errorf("%d of 7 dealers take the gateway's batches", acks)
+	}
+}
+
+// forgeUnheard has the roots of two seats forged. The other five cannot fetch the proof until hear is called.
+func (w *mesh) forgeUnheard() (hear func()) {
+	bar := func(barred bool) {
+		for seat := range 5 {
+			w.end(seat).barred.Store(barred)
 		}
-		time.Sleep(90 * time.Second) // an accuser repeats itself each minute
-		if _, acks := w.order(0); acks != 0 {
-			w.t.Errorf("%d of 7 dealers take the gateway's batches", acks)
+	}
+	bar(true)
+	w.order(1<<5 | 1<<6)
+	time.Sleep(5 * time.Second)
+	return func() { bar(false) }
+}
+
+func TestAForgeryIsStillProvenOnceItIsOnlyInTheArchives(t *testing.T) {
+	inMeshWith(t, sim.Options{Seats: 7, Archives: true}, func(w *mesh) {
+		hear := w.forgeUnheard()
+		for range 3 {
+			w.order(0) // the latest volume is never dropped
+			epoch := w.status(0).TipEpoch
+			w.callRound()
+			w.await(0, "a handover", func(s *remote.StatusReply) bool { return s.TipEpoch > epoch })
+			time.Sleep(20 * time.Second) // in which every node drops what it may
+		}
+		hear()
+		w.process(1).Wipe() // the others still have the manifest among their deliveries, since so few came after it
+		w.wantRefusedAfterRestarts()
+	})
+}
+
+// Only the accusers refuse the gateway, since nobody gets their proof. The others order its batches. If the
+// accusers had to fetch their column of each, they would never be ready under load.
+func TestADealerThatRefusesAGatewayAloneLacksNoColumn(t *testing.T) {
+	inMesh(t, 7, func(w *mesh) {
+		w.forgeUnheard()
+		for seat := range 7 {
+			w.end(seat).stall(remote.Columns, remote.Spare, remote.Backlog)
+		}
+		if _, acks := w.order(0); acks != 5 {
+			w.t.Fatalf("%d dealers acknowledged the batch", acks)
+		}
+		time.Sleep(time.Second)
+		if missing := w.status(6).Missing; missing > 0 {
+			w.t.Errorf("an accuser lacks %d columns", missing)
 		}
 	})
 }

@@ -19,6 +19,6 @@ By the same cause, a gateway that still lies is let back in until it is convicte
 
 **Fix.** An accuser still stores the columns that are its proof. It now keeps its accusations in a file, and accuses again after a restart. A restarted dealer so convicts again within a minute.
 
-**Cost.** Restarting every node no longer pardons a gateway, which needs a new key, as the runbook says. If all its accusers are wiped or have dropped that batch, dealers can still disagree.
+**Cost.** Restarting every node no longer pardons a gateway, which needs a new key, as the runbook says. If all its accusers are wiped or have dropped that batch, dealers can still disagree. That came to pass as [bug 652](652-an-archived-forgery-cannot-be-heard.md).
 
 **Tests.** `TestDealersAgreeOnAForgingGatewayAfterRestarts` failed in ten runs of ten without the fix. It has no load, and the promise check's two scenes were not played again.
