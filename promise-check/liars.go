@@ -7,10 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"tidewater.example/sealed/client"
 )
 
 // The liars are those of docs/lab.md. A process that may lie runs as sealed-lab, which is the product's code behind a mask.
@@ -18,12 +21,14 @@ import (
 var (
 	dealersLies  = []string{"twins", "locker", "censor", "hollow", "refuser", "forger", "dripper"}
 	handoverLies = []string{"spoiler", "accuser", "deserter", "parrot"}
-	gatewaysLies = []string{"junk_roots", "selective", "counterfeiter", "tamperer"}
+	gatewaysLies = []string{"selective", "counterfeiter", "tamperer", forgedRoots} // after the last, dealers take no batch to lie about
 
 	signsTwice      = []string{"twins", "locker"}
 	acksUnchecked   = []string{"hollow", "refuser"}
 	needsAnOccasion = []string{"twins", "locker", "spoiler"} // some of these liars may never get one
 )
+
+const forgedRoots = "junk_roots"
 
 // An effect is what a process that may lie reports.
 type effect struct{ Serial, Lies uint64 }
@@ -185,7 +190,62 @@ func (p *play) lyingGateways() {
 			p.awaitLies(kind, p.corrupted)
 			time.Sleep(3 * time.Second)
 			p.requireSaving("P15 P32")
+			if kind == forgedRoots {
+				p.load.resting.Store(true) // a liar forges two trades a second, which must be large ones
+				each(len(p.corrupted), p.corrupted, p.convict)
+				p.load.resting.Store(false)
+				p.requireSaving("P15 P32")
+			}
 		})
+	}
+}
+
+// convict saves large trades through a gateway that forges roots, until a node has proven that. A small forgery is only logged.
+func (p *play) convict(g process) {
+	conviction := regexp.MustCompile(`proven to have forged.*"gateway":"` + g.Name + `"`)
+	proven := await(time.Minute, func() bool {
+		d, t := p.load.draftOf(pick(p.load.honest), bodyOf(client.MaxBody), 0)
+		if p.load.save(event{Op: "save", Via: g.Name, Must: "P15 P32"}, t, d).Code != "" {
+			p.load.running.Go(func() { p.load.saveAtLast(t, d) })
+		}
+		return slices.ContainsFunc(p.nodes, func(n process) bool { return conviction.Match(n.logFrom(0)) })
+	})
+	if !proven {
+		fatal("no node has proven that %s forges", g.Name)
+	}
+}
+
+// relistGateways does what the runbook prescribes for the gateways that forged, and are mended: each is removed, and listed again
+// under a new key. Until then dealers may refuse both, and a scene that takes the third away would leave members none.
+func (p *play) relistGateways() {
+	dir := p.path("mended")
+	must(sealed("operator", "init", "--dir", dir, "--name", "mended"))
+	for _, g := range p.gateways[1:] {
+		e := p.record.begin(event{Op: "fault", Who: g.Name})
+		check(p.decree(p.record, "remove-gateway", g.Name))
+		stop([]process{g})
+		must(sealed("operator", "add-gateway", "--dir", dir, "--name", g.Name, "--address", g.Address))
+		check(os.Rename(filepath.Join(dir, g.Name, "key"), g.file("key")))
+		check(p.decree(p.record, "admit-gateway", "--descriptor", filepath.Join(dir, "descriptor.json"), g.Name))
+		p.start([]process{g})
+		p.recover()
+		p.record.end(e, nil)
+	}
+	p.handOutRoster()
+	b := p.killing(p.gateways[:1])
+	e := p.aim(b, "", nil)
+	p.requireSaving("P41 P53")
+	p.record.end(e, nil)
+	b.undo()
+}
+
+// handOutRoster gives each member the roster, as the guide does after admitting a gateway. An idle member hears of none otherwise.
+func (c *cluster) handOutRoster() {
+	for _, pattern := range []string{"members/*.roster", "members/*/roster.json", "processes/office/roster.json"} {
+		for _, file := range must(filepath.Glob(c.path(pattern))) {
+			writeFile(file+".new", must(os.ReadFile(c.path("roster.json"))))
+			check(os.Rename(file+".new", file))
+		}
 	}
 }
 

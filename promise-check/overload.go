@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// overload leaves one gateway and a bare quorum, which runs for only a twentieth of each second. First each controller
-// keeps ten trades in flight, which shows what that can carry. Then each begins ten a second. Four fifths as many must
-// be saved, and the backlog must clear soon after.
+// overload leaves one gateway and a bare quorum, which runs for only a twentieth of each second. Its capacity is the most that it
+// saves while each controller keeps 10, 20, 40 or 80 trades in flight: with too few, its delay is the limit. When each begins
+// ten a second, four fifths of that must be saved, and the backlog must clear soon after.
 func (p *play) overload() {
 	const seconds, perSecond = 20, 10
 	b := p.killing(append(p.pools(p.f()), p.gateways[1:]...))
@@ -39,16 +39,30 @@ func (p *play) overload() {
 	}
 
 	var trading sync.WaitGroup
-	p.load.resting.Store(true)
-	for range perSecond * len(p.load.honest) {
-		trading.Go(func() {
-			for p.load.resting.Load() {
-				p.load.trade()
-			}
-		})
+	keeping := func(inFlight int) uint64 {
+		p.load.resting.Store(true)
+		defer p.load.resting.Store(false)
+		for range inFlight * len(p.load.honest) {
+			trading.Go(func() {
+				for p.load.resting.Load() {
+					p.load.trade()
+				}
+			})
+		}
+		saved := crawl(func() {})
+		log.Printf("        %d trades were saved with %d in flight for each controller", saved, inFlight)
+		return saved
 	}
-	capacity := crawl(func() {})
-	p.load.resting.Store(false)
+	requireClearing := func() bool {
+		var cleared atomic.Bool
+		p.load.running.Go(func() {
+			trading.Wait()
+			cleared.Store(true)
+		})
+		p.record.saw("backlog clears", "P49", unless(await(2*time.Minute, cleared.Load), "%d trades are unsaved", p.load.unsaved.Load()))
+		return cleared.Load()
+	}
+	capacity := keeping(perSecond)
 
 	shed := p.gateways[0].shedTrades()
 	saved := crawl(func() {
@@ -56,19 +70,18 @@ func (p *play) overload() {
 			trading.Go(p.load.trade)
 		}
 	})
-	log.Printf("        %d trades were saved under overload, and %d before it", saved, capacity)
-	p.record.saw("saving under overload", "P49", unless(5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
+	log.Printf("        %d trades were saved under overload", saved)
 	if p.gateways[0].shedTrades() == shed {
 		fatal("%s has shed no trade, so it was not overloaded", p.gateways[0].Name)
 	}
-
-	var cleared atomic.Bool
-	p.load.running.Go(func() {
-		trading.Wait()
-		cleared.Store(true)
-	})
-	p.record.saw("backlog clears", "P49", unless(await(2*time.Minute, cleared.Load), "%d trades are unsaved", p.load.unsaved.Load()))
+	cleared := requireClearing()
 	p.requireSaving("P49")
+
+	for inFlight := 2 * perSecond; cleared && inFlight <= 8*perSecond; inFlight *= 2 {
+		capacity = max(capacity, keeping(inFlight))
+		cleared = requireClearing()
+	}
+	p.record.saw("saving under overload", "P49", unless(5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
 	p.record.end(e, nil)
 	b.undo()
 }
