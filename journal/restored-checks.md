@@ -28,7 +28,7 @@ After that, 60 trials of 236 and 40 of 299 passed, with eight symptoms of 207. S
 
 **A wrong guess about P19.** With a plain half second, 15 of 3,686 calls were late, by up to 1.8 s, and their stacks were all in the SDK's loop, which looked like a spin. But 500 calls to dead gateways used 2 s of CPU in 15 s, and were at most 6 ms late. The check plays 40 members in one process, which shared four cores with 17 restarting ones. So it counts only the time in which none of its goroutines waits for a processor, and keeps their stacks.
 
-**P49's capacity is a lower bound.** The overload saved 5,932 trades and the measuring load 1,134, since the cluster's delay bounds the second. `make test-collapse` measures against a true capacity. So the scene would pass a fall of 85%, and it keeps its old rule too. CI plays neither it nor the archives' scenes.
+**P49's capacity is a lower bound.** The overload saved 5,932 trades and the measuring load 1,134, since the cluster's delay bounds the second. `make test-collapse` measures against a true capacity. So the scene would pass a fall of 85%, and it keeps its old rule too. It has [since been tightened](check-of-06bf5d8.md#what-changed-in-the-check). CI plays neither it nor the archives' scenes.
 
 ## Roster files
 
@@ -71,6 +71,6 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 | The upgrade from 8315baf pauses saving | Not restored: the two engines cannot vote together |
 | Eight cores for a scene of collapse; absent winners owe no erasure; calls may share a round | Left. The reviewer too found them justified |
 | CI's workloads waive p99 and settlement's lag | **Left.** In one run of CI the report gave `handover` a pause of 6.9 s, and `siege` 0.9 s. Nothing fails on that: 254's test shows the full block, and not the stall |
-| The promise check held with files in memory, and at low rates | Not yet run again |
+| The promise check held with files in memory, and at low rates | [Run again](check-of-06bf5d8.md) on a disk, and at 16 dealers at the default rate |
 | An archive was not whole at rest; saving resumed after 14.5 s; `make test-narrow` lost two processes | The first is 241, and the second may be 239. The third is not yet run again |
 | CI plays 3 of 12 scenes of collapse, and 3 of 57 of the promise check | Left so far |

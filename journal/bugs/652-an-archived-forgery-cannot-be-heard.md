@@ -4,7 +4,7 @@
 
 **Found by.** [The check of 06bf5d8](../check-of-06bf5d8.md), in `few-from-twins` at 64 dealers with seed 1799510591. It broke B15, P29 and P51. Two gateways had been convicted three scenes earlier, and had turned honest.
 
-**How it shows.** Dozens of nodes were at the tip, but showed `fetching 7 columns` or so through three waits of 180 s. They were ready once the load stopped. Every trade was saved.
+**How it shows.** Nodes were at the tip, but showed `fetching 7 columns` or so. In three waits of 180 s, 32, 7 and 12 of them were never seen ready. They were ready once the load stopped. Every trade was saved.
 By their logs, 9 dealers refused both gateways, 26 refused one, and 29 neither.
 
 **Cause.** There were two.
