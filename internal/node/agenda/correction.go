@@ -8,8 +8,6 @@ import (
 const (
 	// leastCorrection leaves alone every clock whose dates the other dealers take.
 	leastCorrection = ClockSlack / 2
-	// smallCorrection is the most that fewer than half of the seats can bring about. A ledger that they date ahead is soon right again.
-	smallCorrection = 5 * time.Minute
 	// maxCorrection covers a wrong time zone. It bounds the harm if half of the seats are liars or have wrong clocks.
 	maxCorrection = 24 * time.Hour
 	// leastStep is by how much the wall clock must leave the monotonic one to count as having been set.
@@ -38,7 +36,8 @@ func (c correction) apply(now time.Time) time.Time {
 
 // CompareClocks takes one reading from each other dealer that has answered, and returns the correction now in force.
 // If they and this dealer are a quorum, its clock moves as far as more than half of them are ahead of it, or behind it.
-// One of those is honest, so the result lies between two honest clocks. A large move takes half of all the seats.
+// One of those is honest, so the result lies between two honest clocks. It takes half of all the seats,
+// unless the move is forward, and no further than the last block's date and the time since then bear out.
 func (a *Agenda) CompareClocks(readings []Reading, now time.Time) time.Duration {
 	least, most := []time.Duration{0}, []time.Duration{0}
 	for _, r := range readings {
@@ -57,7 +56,7 @@ func (a *Agenda) CompareClocks(readings []Reading, now time.Time) time.Duration 
 	agreedBy := func(seats int) time.Duration { return min(max(0, least[len(least)-seats]), most[seats-1]) }
 	majority := len(least)/2 + 1
 	by := agreedBy(majority)
-	if by.Abs() > smallCorrection {
+	if sealed := a.tipDated.Add(now.Sub(a.clocks.set)); by < 0 || a.clocks.set.IsZero() || by > sealed.Sub(now)+ClockSlack {
 		by = agreedBy(max(majority, (int(a.size)+1)/2))
 	}
 	if by.Abs() < leastCorrection {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
@@ -34,34 +35,41 @@ func TestASlowClockFollowsMostOfTheDealersThatAreLeft(t *testing.T) {
 	}
 }
 
+// oneOfSeven returns a dealer that got its last block an hour before now, dated so far ahead of its clock.
+func oneOfSeven(now time.Time, lead time.Duration) *Agenda {
+	a, then := New(7), now.Add(-time.Hour)
+	a.Saw(&ledger.Header{TimeMs: uint64(then.Add(lead).UnixMilli())}, then)
+	return a
+}
+
 func TestOnlyMostOfAQuorumMoveAClock(t *testing.T) {
 	const week = 7 * 24 * 3600
 	now := time.Unix(1e9, 0)
 	for _, c := range []struct {
-		others []time.Duration
-		want   time.Duration
+		others     []time.Duration
+		lead, want time.Duration
 	}{
-		{[]time.Duration{100, 100, 100}, 0}, // no quorum
-		{[]time.Duration{900, 900, 0, 0}, 0},
-		{[]time.Duration{-900, -900, 0, 0}, 0},
-		{[]time.Duration{900, 900, 100, 0, 0}, 0}, // half are not most
-		{[]time.Duration{-900, -900, -100, 0, 0}, 0},
-		{[]time.Duration{900, 900, 100, 0}, 100},
-		{[]time.Duration{-900, -900, -100, 0}, -100},
-		{[]time.Duration{900, 900, 900, 0}, 0}, // three of seven
-		{[]time.Duration{900, 900, 900, 900}, 900},
-		{[]time.Duration{3, 3, 3, 3}, 0},
-		{[]time.Duration{week, week, week, 0}, 0},
+		{[]time.Duration{100, 100, 100}, 100, 0}, // no quorum
+		{[]time.Duration{900, 900, 0, 0}, 900, 0},
+		{[]time.Duration{900, 900, 100, 0, 0}, 100, 0}, // half are not most
+		{[]time.Duration{900, 900, 100, 0}, 100, 100},
+		{[]time.Duration{100, 100, 100, 0}, 0, 0}, // three of seven, and no block bears them out
+		{[]time.Duration{900, 900, 900, 0}, 100, 0},
+		{[]time.Duration{-100, -100, -100, 0}, 0, 0},
+		{[]time.Duration{900, 900, 900, 900}, 0, 900},
+		{[]time.Duration{-900, -900, -100, -100}, 0, -100},
+		{[]time.Duration{3, 3, 3, 3}, 3, 0},
+		{[]time.Duration{week, week, week, week}, 0, 0},
 	} {
-		if got := New(7).CompareClocks(readingsOf(now, c.others...), now); got != c.want*time.Second {
-			t.Errorf("beside clocks that are %d s ahead, the correction is %v", c.others, got)
+		if got := oneOfSeven(now, c.lead*time.Second).CompareClocks(readingsOf(now, c.others...), now); got != c.want*time.Second {
+			t.Errorf("beside clocks that are %d s ahead, after a block that was %d s ahead, the correction is %v", c.others, c.lead, got)
 		}
 	}
 }
 
 func TestDealersThatWillNotTellTheTimeCountAgainstACorrection(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	if by := New(7).CompareClocks(append(readingsOf(now, 100, 100, 100, 0), Reading{Asked: now}, Reading{Asked: now}), now); by != 0 {
+	if by := oneOfSeven(now, 100*time.Second).CompareClocks(append(readingsOf(now, 100, 100, 100, 0), Reading{Asked: now}, Reading{Asked: now}), now); by != 0 {
 		t.Errorf("three clocks of seven move another by %v", by)
 	}
 }
