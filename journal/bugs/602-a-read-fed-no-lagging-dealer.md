@@ -8,8 +8,9 @@
 
 **Cause.** A gateway sends lagging dealers its recent blocks after a question that they could not answer. For reads it did so only along with the offer of its last block.
 
-**Fix.** Every read that gets too few answers sets that off.
+**Fix.** Every read that gets too few answers sets that off. The tester then restarted the gateways, which forgot the block. So a gateway now fetches such blocks from another dealer, ten a second at most.
+A dealer that restarts while it is cut off from every node still answers nobody, since it cannot tell that it has caught up ([470](470-votes-were-not-relayed.md)).
 
 **Cost.** Such reads now bring a small question to each dealer, at the pace and within the budget that look-ups had, and only while the ledger has stood still for 3 s.
 
-**Tests.** `TestAReadOfAnyBlockHasTheGatewayFeedADealerThatLags` fails without the fix. So does the tester's case with no handover, which passes with it.
+**Tests.** `TestAReadOfAnyBlockHasTheGatewayFeedADealerThatLags` and `TestAGatewayThatHasRestartedFeedsADealerFromAnother` fail without the fix. The tester's cases pass with it.
