@@ -39,6 +39,7 @@ type standing struct {
 	calls   int       // in flight
 	ended   time.Time // when one last ended
 	won     time.Time // when it last served a call
+	serving time.Time // since when it has done so with no gap of over the orderMemory
 	prompt  time.Time // when it last served one before a hedge was due
 	shed    time.Time // when it last turned one away for want of room
 	shunned time.Time // when it last failed or was probed; zero if it is in good standing
@@ -77,6 +78,9 @@ func (h *health) end(began time.Time, err error, now time.Time) {
 func (h *health) served(promptly bool, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if now.Sub(h.won) > orderMemory {
+		h.serving = now
+	}
 	h.won = now
 	if promptly {
 		h.prompt = now

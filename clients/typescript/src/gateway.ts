@@ -10,10 +10,12 @@ import type { Listing } from "./genesis.js";
 import type { Keys } from "./share.js";
 import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION } from "./wire.js";
 
-const CALL_TIMEOUT_MS = 15_000;
+export const CALL_TIMEOUT_MS = 15_000;
 
 // A split above this size has twice the time. Its hedges may be sharing a narrow link with it.
 const LARGE_SPLIT_BYTES = 32 << 10;
+// Ends an attempt to save, however slow the whole ledger is.
+const LONGEST_SUBMIT_MS = 4 * CALL_TIMEOUT_MS;
 const MAX_RESPONSE_BYTES = 32 << 20;
 // An empty item takes two bytes in a response and a hundred in memory, so its size alone bounds too little.
 const MAX_FIELDS = 1 << 15;
@@ -90,8 +92,16 @@ export class Gateway {
       gateway: this.name,
       signal,
       checkTime,
-      submit: (request: Parameters<typeof submit>[0]) =>
-        call(submit)(request, CALL_TIMEOUT_MS * ((request.split?.length ?? 0) > LARGE_SPLIT_BYTES ? 2 : 1)),
+      /** Past its usual limit, the call goes on while worthWaiting says so. */
+      submit: (request: Parameters<typeof submit>[0], worthWaiting = () => false) => {
+        const late = new AbortController();
+        const review = () => {
+          if (worthWaiting()) watch = setTimeout(review, 1000);
+          else late.abort(new Error("no answer in time"));
+        };
+        let watch = setTimeout(review, CALL_TIMEOUT_MS * ((request.split?.length ?? 0) > LARGE_SPLIT_BYTES ? 2 : 1));
+        return call(submit)(request, LONGEST_SUBMIT_MS, AbortSignal.any([signal, late.signal])).finally(() => clearTimeout(watch));
+      },
       lookup: call(lookup),
       committee: large(committee),
       blocks: large(blocks),

@@ -234,7 +234,7 @@ export class Race {
   won(winner: Lane, now: number) {
     const [{ budget }, tookMs] = [this.pace, now - winner.began];
     this.#stop(winner, "served", now);
-    winner.standing.wonAt = now;
+    winner.standing.won(now);
     if (tookMs < this.#overdueMs) winner.standing.promptAt = now;
     let refund = tookMs < budget.promptMs ? this.#spent : 0;
     for (const lane of this.#running) {

@@ -39,6 +39,8 @@ export class Standing {
   calls = 0;
   /** When it last served a call. */
   wonAt = -Infinity;
+  /** Since when it has done so with no gap of over ORDER_MEMORY_MS. */
+  servingSince = -Infinity;
   /** When it last served one before a hedge was due. */
   promptAt = -Infinity;
   /** When it last failed, unless it has been redeemed since. */
@@ -82,6 +84,11 @@ export class Standing {
   begin(now: number) {
     this.calls++;
     this.#calledAt = now;
+  }
+
+  won(now: number) {
+    if (now - this.wonAt > ORDER_MEMORY_MS) this.servingSince = now;
+    this.wonAt = now;
   }
 
   /** Only a proper reply to an attempt begun after the gateway was shunned redeems it. */
