@@ -38,7 +38,7 @@ Four times the excess is taken off each trade's age, and added to the wait in th
 An independent tester, a model, delayed every sync of four real dealers, under the bound of 8 s. Of 16,000 trades, 13,347 were saved with syncs of 1.5 s, where e4252846 saved 622. With 2 s it was 8,998, with 2.5 s 947, and with 3.5 s 28.
 Members that give up after 10 s saved no trade of 60 KB on either build, and now had four times the bytes moved.
 
-**`siege` itself is not cured.** These are all its runs with the fix, as `make test-stalling-disk` plays it, on four cores. Before the fix it saved 18,853.
+**That did not cure `siege`.** These are all its runs with the fix, as `make test-stalling-disk` plays it, on four cores. Before the fix it saved 18,853.
 
 | Bound | Saved of 23,105 | The handover |
 |---|---|---|
@@ -50,8 +50,30 @@ Members that give up after 10 s saved no trade of 60 KB on either build, and now
 
 The machine's load was about 160 after the fourth run, and 77 before the fifth, and the loop devices work on its other cores. So the rows do not compare the bounds. Only the second ran all its checks to the end.
 
-**What is left.**
+**What was left.**
 
 - A block takes three syncs in a row, and a handover a dozen blocks. There were up to 20 s between two.
 - Trades then outlast the SDK's 15 s. One run had 30,290 such setbacks, and the next two left 1.3 GB on the disk where an open window that saved all left 0.9. We suppose that repeats at the other gateway make the difference. Longer attempts are the next thing to try.
 - Strangers get `unconfirmed`, where the lab's P8 wants `not_authorized`. By reading, a dealer that has locked refuses nobody until it has that block, and waits only a moment for it. Nothing is disclosed.
+
+## Longer attempts
+
+One more run showed what the timeouts cost. At the end of its load, settlement had read 17,542 trades, and members had 10,732 receipts. By reading, each attempt that timed out had shunned its gateway, and with both shunned every repeat needed a token.
+
+So an attempt to save now goes on past 15 s, for a minute at most, while it would fare no better elsewhere. That takes three things: trades usually take over a second, no other gateway is idle and in good standing, and none has gone on serving through 15 s of this one's silence. It sends nothing more, and TypeScript has the same rule.
+The cost is that on a slow ledger, a liar that serves some of a busy member's trades can hold the others for a minute, unless a token pays for a hedge.
+
+The strangers' reads became [bug 601](bugs/601-slow-disks-leave-refusals-unconfirmed.md), and the allowance's own harm [bug 603](bugs/603-one-stall-flooded-a-narrow-link.md). These are all the runs of `make test-stalling-disk` since, unchanged, on four cores that had other work too. Each saved all 23,105 trades.
+
+| Build | Median wait and p99, s | Setbacks, `unavailable` | Verdict |
+|---|---|---|---|
+| 06bf5d80 | 29, 83 | 22,659 | Fails P8 |
+| Longer attempts, 601, and no fading at the gateway | 17, 38 | 11,355 | Passes |
+| With all of 603 | 10, 19 | 2,231 | Passes |
+| The same | 8, 21 | 2,076 | Passes |
+| The same | 8, 21 | 1,174 | Passes |
+| The same | 9, 20 | 2,896 | Passes |
+| The same | 7, 21 | 1,614 | **Fails P12** |
+
+The changes were not measured one by one. In the last run, one dealer kept its old keys for 6.1 s beside the closing block, where 5 s are allowed. That is how [bug 106](bugs/106-erasure-waits-for-the-closing-block.md) shows, though the nodes' logs were not kept to prove it. The other runs of that build had 0.6 to 3.7 s.
+**So the test still fails now and then.** To erase sooner could leave nobody able to decide the closing block again.

@@ -20,12 +20,16 @@ import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import stalling_disk
+
 BEGIN, END = 10, 20  # the seconds between which passing trouble lasts
 RECOVERY_S = 10
+STALL_S = 5
 PROMPT_MS = 3000
 SHARE_OF_CAPACITY = 0.8
 CORES = 8  # with fewer, the clients fall behind their schedule, and never overload the gateways
@@ -44,6 +48,7 @@ class Scene:
     slow_gateway: bool = False
     dead_gateway: bool = False
     silent_dealers: bool = False
+    stall: bool = False  # the dealers' disk stands still for STALL_S from BEGIN, and an overload is judged from END on
     one_core: bool = False  # wide links, and one core for all nodes and gateways
     no_roster: bool = False  # clients lack the roster in force, as all do just after it has changed
     aged: bool = False  # clients turn a minute old at about second 15, when their background checks fall due
@@ -55,6 +60,7 @@ SCENES = {
     "calm-no-roster": Scene("aged clients with no roster, and no other trouble", no_roster=True, aged=True),
     "fivefold": Scene("five times the capacity", overload=5),
     "twice": Scene("twice the capacity", overload=2),
+    "stall": Scene("twice the capacity, and the dealers' disk stands still for 5 s", overload=2, stall=True),
     "dip-no-roster": Scene("a dip, for clients with no roster", dip=True, no_roster=True),
     "dip": Scene("every uplink has a third of its rate for 10 s", dip=True),
     "flood": Scene("the load is tripled for 10 s", burst=3),
@@ -170,6 +176,8 @@ class Run:
             self.signal_stopped(signal.SIGSTOP)
             if self.scene.slow_gateway:
                 self.gateways[0].limit(self.args.mbit / 10)
+            if self.scene.stall:
+                sh(f"fsfreeze --freeze {self.folder} && trap 'fsfreeze --unfreeze {self.folder}' EXIT INT && sleep {STALL_S}")
             if self.scene.dip:
                 self.limit(1 / 3)
                 until(END)
@@ -198,8 +206,8 @@ class Run:
 
 
 def run(args: argparse.Namespace, name: str, gateways: list[Gateway], phases: list[Phase]) -> Outcome:
-    with tempfile.TemporaryDirectory() as folder:
-        r = Run(args, SCENES[name], gateways, Path(folder))
+    with tempfile.TemporaryDirectory() as top, stalling_disk.disk(Path(top), "8G") if SCENES[name].stall else nullcontext(Path(top)) as folder:
+        r = Run(args, SCENES[name], gateways, folder)
         try:
             r.start()
             outcome = r.play(phases)
@@ -221,8 +229,8 @@ def describe(o: Outcome, seconds: int) -> None:
     print(f"  {o.connections} new connections; calls: {calls}; the load's own p99 of lateness: {r['late_p99_ms']} ms")
 
 
-def misses_under_overload(o: Outcome, seconds: int, capacity: float) -> list[str]:
-    worst = min(o.rate(i, i + 10) for i in range(BEGIN, seconds - 9))
+def misses_under_overload(o: Outcome, begin: int, seconds: int, capacity: float) -> list[str]:
+    worst = min(o.rate(i, i + 10) for i in range(begin, seconds - 9))
     print(f"  the capacity is {capacity:.0f} a second, and the worst 10 s had {100 * worst / capacity:.0f}% of it")
     return [f"receipts fell to {worst} a second"] if worst < SHARE_OF_CAPACITY * capacity else []
 
@@ -261,7 +269,7 @@ def play_scene(args: argparse.Namespace, name: str) -> bool:
     rates = [(BEGIN, load), (END - BEGIN, overload or load * scene.burst), (args.seconds - END, overload or load)]
     outcome = run(args, name, gateways, [dict(seconds=seconds, rate=rate) for seconds, rate in rates])
     describe(outcome, args.seconds)
-    misses = misses_under_overload(outcome, args.seconds, capacity) if overload else misses_in_recovery(outcome, args.seconds, load)
+    misses = misses_under_overload(outcome, END if scene.stall else BEGIN, args.seconds, capacity) if overload else misses_in_recovery(outcome, args.seconds, load)
     misses += outcome.report["violations"] or []
     print("  FAILED: " + "; ".join(misses) if misses else "  ok")
     return not misses

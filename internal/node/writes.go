@@ -15,6 +15,11 @@ const (
 	hungAfter = 10 * time.Second
 	// slowWriteMemory is how long a slow write is remembered. On a disk that stalls, many between the slow ones are quick.
 	slowWriteMemory = 10 * time.Second
+	// A write that takes over slowWrite adds to the spell. Gateways are told of no write longer than the spell over spellPerWrite,
+	// because all that they take on during one stall would have to cross their links after it.
+	slowWrite     = 250 * time.Millisecond
+	spellPerWrite = 8
+	longestSpell  = time.Minute
 )
 
 // writes are those under way on which saving depends.
@@ -24,6 +29,9 @@ type writes struct {
 	mu      sync.Mutex
 	slowest time.Duration
 	endedAt time.Time // when that one did
+
+	spell   time.Duration // the time spent in slow writes, less half of the time between them
+	spellAt time.Time     // when the last of those ended
 }
 
 // begin notes a write until the function that it returns is called.
@@ -34,10 +42,22 @@ func (w *writes) begin() (end func()) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.open.Delete(began)
-		if now := time.Now(); now.Sub(*began) > w.remembered(now) {
-			w.slowest, w.endedAt = now.Sub(*began), now
+		now := time.Now()
+		took := now.Sub(*began)
+		if took > w.remembered(now) {
+			w.slowest, w.endedAt = took, now
+		}
+		if took > slowWrite {
+			w.spell, w.spellAt = w.spellWith(took, now), now
 		}
 	}
+}
+
+// spellWith returns the spell, with a write that has lasted so long until now. The caller holds w.mu.
+func (w *writes) spellWith(write time.Duration, now time.Time) time.Duration {
+	passed := now.Sub(w.spellAt)
+	write = min(write, passed)
+	return min(max(w.spell-(passed-write)/2, 0)+write, longestSpell)
 }
 
 // remembered returns what the slowest recent write took, fading to nothing. The caller holds w.mu.
@@ -61,5 +81,7 @@ func (w *writes) hung() bool { return w.oldest() > hungAfter }
 func (w *writes) serveSlowest(context.Context, peer.Caller, []byte) ([]byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return wire.Marshal(new(remote.Milliseconds(max(w.oldest(), w.remembered(time.Now())).Milliseconds()))), nil
+	open, now := w.oldest(), time.Now()
+	took := min(max(open, w.remembered(now)), w.spellWith(open, now)/spellPerWrite)
+	return wire.Marshal(new(remote.Milliseconds(took.Milliseconds()))), nil
 }

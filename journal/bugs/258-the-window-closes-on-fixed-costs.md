@@ -34,8 +34,8 @@ The last row is the best here, but such a floor [made narrow links collapse](../
 
 CPU bound those runs, and larger batches were slower. The patch was not tried on a slow disk, where it should gain most, nor in the scenes of `make test-collapse`. A cure probably needs dealers to say how much of an ack's time went to syncs.
 
-**Fix, for disks.** [Dealers now say how long their writes take](../slow-disks.md), and the gateway does not count that as a queue. Delays of links or CPU still close the window, and `make test-stalling-disk` still fails.
+**Fix, for disks.** [Dealers now say how long their writes take](../slow-disks.md), and the gateway does not count that as a queue. The SDKs' attempts [last longer while every gateway is slow](../slow-disks.md#longer-attempts). `make test-stalling-disk` now saves every trade, and failed one run of five on [bug 106](106-erasure-waits-for-the-closing-block.md). Delays of links or CPU still close the window.
 
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 
-**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `TestTradesWaitForSlowDisks` and, in `make test-slow-disks`, `TestASiegeOnSlowDisksLeavesNoBacklog` fail without the fix.
+**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `TestTradesWaitForSlowDisks`, `TestNoAttemptTimesOutWhileEveryGatewayIsSlow` and, in `make test-slow-disks`, `TestASiegeOnSlowDisksLeavesNoBacklog` fail without the fix.

@@ -37,9 +37,6 @@ func TestOnlySlowWritesEarnAnAllowanceAndOnlyUntilBatchesAreFull(t *testing.T) {
 		if got := m.window.DiskAllowance(c.write); got < c.least || got > c.most {
 			t.Errorf("%+v: the allowance is %v", c, got)
 		}
-		for range 4 * maxDiskAllowance / Tick {
-			m.window.DiskAllowance(0)
-		}
 		if got := m.window.DiskAllowance(0); got != 0 {
 			t.Errorf("%+v: %v is left once writes are quick", c, got)
 		}
