@@ -39,7 +39,7 @@ The ledger already gives an ID one position. So a retry needs no detection, no s
 | 1 million | 0.42 µs | 0.92 µs |
 | 10 million | 0.48 µs | 12.7 µs |
 
-At 20,000 trades a second a dealer has 50 µs for each in that step. **The cost grows with history**, since each undated ID is looked for in the index on disk. Trades made by `Prepare` are unchanged.
+At 20,000 trades a second a dealer has 50 µs for each in that step. **The cost grows with history**, since each undated ID is looked for in the index on disk ([later figures](undated-ids.md)). Trades made by `Prepare` are unchanged.
 
 - Everyone can see that a trade came from an outbox, and nobody when it was drafted. A later era of the vault key could not go by such a birth.
 - A gateway asks one dealer for an undated trade's position before a look-up, to keep those that may wait for an archive in their own queue.

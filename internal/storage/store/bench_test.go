@@ -127,6 +127,45 @@ func BenchmarkIDs(b *testing.B) {
 	}
 }
 
+// BenchmarkUndatedIDs grows an index of outboxes' IDs to b.N. Each time that has about tripled,
+// it logs what the next million cost: each is checked in a block of the peak's size, and then saved.
+func BenchmarkUndatedIDs(b *testing.B) {
+	const block, sample = 2000, 1_000_000
+	s, r, ids, saved := openReal(b, b.TempDir()), newRandom(1), make([]share.ID, block), 0
+	defer s.Close()
+	grow := func(end int, check func()) {
+		for ; saved < end; saved += block {
+			outboxes.fill(r, ids, saved)
+			check()
+			s.checkpoints.work += s.ids.add(ids, uint64(saved+1))
+			s.checkpointIfDue()
+			for s.index.db.Metrics().Levels[0].Sublevels > 8 { // at the peak, merging has 13 s for each checkpoint
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}
+	for _, millions := range []int{1, 3, 10, 30, 100, 200} {
+		if millions*1_000_000 > b.N {
+			break
+		}
+		before, cpu, merged := saved, cpuTime(), s.index.db.Metrics().Total().TableBytesCompacted
+		grow(millions*1_000_000, func() {})
+		added := float64(saved - before)
+		saving, rewritten := float64(cpuTime()-cpu)/1e3/added, float64(s.index.db.Metrics().Total().TableBytesCompacted-merged)/added
+		var waited, longest, used time.Duration
+		grow(saved+sample, func() {
+			for s.checkpoints.busy.Load() || s.index.db.Metrics().Compact.NumInProgress > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			began, cpu := time.Now(), cpuTime()
+			must(b, s.ids.find(ids, func(int, uint64) { b.Fatal("a duplicate") }))
+			waited, longest, used = waited+time.Since(began), max(longest, time.Since(began)), used+cpuTime()-cpu
+		})
+		b.Logf("%d million IDs in %d tables: a check takes %.1f µs, %.1f of CPU and %.1f in the slowest block; saving takes %.1f µs of CPU and rewrites %.0f bytes; the heap has %.0f MB",
+			millions, s.index.db.Metrics().Total().TablesCount, float64(waited)/1e3/sample, float64(used)/1e3/sample, float64(longest)/1e3/block, saving, rewritten, heapMB())
+	}
+}
+
 // BenchmarkRecords writes the manifests and columns of 2 KB trades, with a sync
 // for each block.
 func BenchmarkRecords(b *testing.B) {

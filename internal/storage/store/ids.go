@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"hash/maphash"
 	"math/bits"
 	"runtime"
@@ -184,16 +183,20 @@ func (x *ids) expected(birth uint32) int {
 func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
 	// Memory comes first: a bucket leaves it only once the index has its IDs.
 	unsure, err := x.findInMemory(ids, found)
+	if err != nil || len(unsure) == 0 {
+		return err
+	}
+	sought := make([]share.ID, len(unsure))
+	for n, i := range unsure {
+		sought[n] = ids[i]
+	}
+	positions, err := x.index.positionsOf(sought)
 	if err != nil {
 		return err
 	}
-	for _, i := range unsure {
-		value, err := x.index.get(append(trades.start(), ids[i][:]...))
-		if err == nil {
-			position, _ := binary.Uvarint(value)
-			found(i, position)
-		} else if !errors.Is(err, ErrNotFound) {
-			return err
+	for n, position := range positions {
+		if position != 0 {
+			found(unsure[n], position)
 		}
 	}
 	return nil

@@ -33,6 +33,8 @@ type author struct {
 
 func born(id *share.ID, birth int) { binary.BigEndian.PutUint32(id[:], uint32(birth)) }
 
+var outboxes = author{"outboxes", func(id *share.ID, _ int) { born(id, math.MaxUint32) }}
+
 // authors returns streams in which an honest birth lasts for the given number of IDs.
 func authors(perBirth int) []author {
 	const now = 220_000_000

@@ -38,7 +38,15 @@ type index struct {
 
 	tableBytes int64 // of a full table
 	merging    sync.WaitGroup
+	widenCache func() // adds searchCacheBytes, once
 }
+
+const (
+	// cacheBytes is the size of Pebble's cache. The memtables are charged to it.
+	cacheBytes = 6 << 20
+	// maxOpenTables covers 2.5 billion IDs, and is half of the open files that a node keeps from its connections.
+	maxOpenTables = 512
+)
 
 // condemned is the name of the file that marks the index in dir for rebuilding.
 func condemned(dir string) string { return dir + ".damaged" }
@@ -58,14 +66,17 @@ func openIndex(fsys disk.FS, dir string, tableBytes int64, log *segment.Log, fau
 	if err := x.discardIfCondemned(); err != nil {
 		return nil, err
 	}
+	cache := pebble.NewCache(cacheBytes + searchCacheBytes)
+	defer cache.Unref()
+	x.widenCache = sync.OnceFunc(cache.Reserve(searchCacheBytes))
 	x.options = &pebble.Options{
 		FS:                 indexFS{fsys, log, fault, x.closing},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		DisableTableStats:  true,
-		CacheSize:          6 << 20, // the memtables are charged to it
+		Cache:              cache,
 		MemTableSize:       1 << 20,
-		MaxOpenFiles:       64,
+		MaxOpenFiles:       maxOpenTables,
 		// Open reads the whole manifest, and each checkpoint adds to it.
 		MaxManifestFileSize: 32 << 10,
 		// A stalled write waits for a flush, which on a failed disk never comes.
