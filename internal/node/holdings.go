@@ -66,7 +66,9 @@ func (bf *backfill) noteDebt() error {
 		reached = max(reached, kept.Header.Height)
 	}
 	bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
-	if held < reached || bf.before.Unsure {
+	lost := held < reached || bf.before.Unsure
+	bf.owesSpares.Store(lost || bf.mark.OwesColumns())
+	if lost {
 		return bf.mark.OweColumns()
 	}
 	return nil
@@ -119,7 +121,7 @@ func (bf *backfill) judge(v *view, h *holes) bool {
 	}
 	behind, unsure := bf.behind(v)
 	return !bf.cutOff(v) && v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
-		bf.readOnly == nil && bf.provesVolumes() && bf.holdsUpTo(due)
+		bf.readOnly == nil && !bf.owesSpares.Load() && bf.provesVolumes() && bf.holdsUpTo(due)
 }
 
 // stocked returns judge's last verdict, unless that is of another seat or an earlier epoch. It waits for no disk.

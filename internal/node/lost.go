@@ -110,6 +110,9 @@ func (bf *backfill) awaitsBlocks(gap store.Gap) bool {
 
 // watchHoles keeps bf.holes up to date. It does not wait on a search, which can take seconds.
 func (bf *backfill) watchHoles() {
+	if bf.owesSpares.Load() {
+		bf.running.Go(bf.refillSpares)
+	}
 	seconds := time.NewTicker(time.Second)
 	defer seconds.Stop()
 	for bf.ctx.Err() == nil {

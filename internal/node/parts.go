@@ -131,6 +131,7 @@ type backfill struct {
 	accuser  *accuser
 
 	proof      proof
+	owesSpares atomic.Bool
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
 	judged     signal                            // holes was replaced
 	judgedTips trail                             // only for watchHoles

@@ -12,7 +12,7 @@
 
 A prototype was not safe, because silent liars could fill every disk with spares, and because its trip for signatures was hidden from the gateway's control of overload. Now the spares [have a cap](../../docs/spec/storage.md#spare-columns), at which the gateway that has the most loses its oldest, with an alarm, and no failure of theirs stops an ack or a start. They are not charged to a gateway's quota, which silent seats could otherwise use up. The first trip is part of a batch's flight in the pipeline, and has its own queue at the dealers. Deliveries that wait share their spares, so they are given up no sooner than before.
 
-One part is open, by that choice. Spares that are dropped or lost no longer help, and a wiped dealer does not fetch them again: a tester showed that with seven dealers, and no alarm tells of it. The cap is 64 GiB or half of the free space. It was a sixteenth, until a tester lost a read on disks that were four fifths empty. Spares give way as the disk fills, so that margin bought nothing (`TestSparesAreNotDroppedFromADiskThatIsMostlyIdle`, and [the bound](../absent-nodes.md#what-no-design-can-do)). By arithmetic 64 GiB last 26 minutes at the peak with 21 seats silent. A lying gateway can push out the spares of its own batches, and hold each other gateway to an equal share of the cap. With 21 seats silent, every cure must leave the whole ciphertext with each acknowledger, so a finite disk must in the end either drop some or refuse acks. The second would let silent liars stop saving.
+One part is open, by that choice. Spares that are dropped or lost no longer help, though a wiped dealer now [fetches them again](583-wipes-destroyed-spares.md). The cap is 64 GiB or half of the free space. It was a sixteenth, until a tester lost a read on disks that were four fifths empty. Spares give way as the disk fills, so that margin bought nothing (`TestSparesAreNotDroppedFromADiskThatIsMostlyIdle`, and [the bound](../absent-nodes.md#what-no-design-can-do)). By arithmetic 64 GiB last 26 minutes at the peak with 21 seats silent. A lying gateway can push out the spares of its own batches, and hold each other gateway to an equal share of the cap. With 21 seats silent, every cure must leave the whole ciphertext with each acknowledger, so a finite disk must in the end either drop some or refuse acks. The second would let silent liars stop saving.
 
 **Tests.** `TestAThresholdThatWasAwayWhenATradeWasSavedServesIt` printed `3 honest dealers are in reach, and cannot serve a saved trade` without the fix. So do `TestAThresholdThatWasAwayServesATradeAfterAllHaveRestarted` and `TestDealersThatWereAwayServeLargeBatches` when dealers serve no spares. The last includes liars that sign and keep nothing. The first case now holds on real processes: twice at 7 dealers, once at 16, and once at 64 with 50 trades a second.
 

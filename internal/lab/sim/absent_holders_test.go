@@ -70,6 +70,30 @@ func TestAThresholdThatWasAwayServesATradeAfterAllHaveRestarted(t *testing.T) {
 	readFromDealersThatWereAway(t, false, true)
 }
 
+func TestWipedDealersAnswerForOneThatWasAway(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		must(t, r.save(time.Minute))
+		wipe := func(p *Process) {
+			p.Wipe()
+			p.Start()
+			r.require("its return", func() bool { return isReady(p) && p.Status().Voting })
+		}
+		wipe(nodes[1])
+		if kept := r.spareBytes(nodes[1]); kept > 0 {
+			t.Errorf("no dealer is away, and a wiped one has fetched %d bytes of spares", kept)
+		}
+		nodes[0].Crash()
+		must(t, r.save(time.Minute))
+		must(t, r.saveLarge(1))
+		wipe(nodes[1])
+		wipe(nodes[2])
+		r.mustServe(nodes[:3]...)
+		must(t, r.read(r.trades[1], time.Minute))
+	})
+}
+
 // lostDeliveries is a network on which batches do not reach some dealers.
 type lostDeliveries struct {
 	peer.Network
