@@ -83,6 +83,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [open-finds](open-finds.md) | Faults that testers have shown, and that have no number or test yet. |
 | [restored-checks](restored-checks.md) | Which promises, tests and checks had been fitted to failures, and what became of each. |
 | [derived-ids](derived-ids.md) | Why an outbox derives a trade's ID from its order. |
+| [undated-ids](undated-ids.md) | What those IDs cost a dealer as history grows. |
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [closed-periods](closed-periods.md) | How a closed month is repeated when lost trades return. |
 | [urgent-renewals](urgent-renewals.md) | Which renewals need not wait, and why members never see version 3. |
