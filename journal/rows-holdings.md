@@ -20,7 +20,6 @@ Each row was listed at e4252846 or by a tester, all models, and was judged on th
 | Broken replies condemn good copies | No loss | The tester's case counted no false copy, and left every file intact. The node still put 6 needless copies. |
 | A founder that starts late replays | Fixed as [580](bugs/580-silence-passed-for-the-founding.md) | |
 | A dealer that returns with only its `key` has `/readyz` 200, and no share | Fixed as [576](bugs/576-ready-with-no-vault-share.md) | |
-| `status` says `saving yes` beside upgraded nodes and a gateway of 8315baf | True by a tester's run, and left | The runbook stops every gateway in that step, and a gateway's status names no build. Nothing is lost. |
 | The scrub never runs under a false clock | The case's own fault | A node now starts itself again to erase its memory, and so leaves the emulator that fakes its clock. With that `GODEBUG` in the environment, the unchanged case found all 56 damaged files in each of three weeks. |
 | A refill or a bad sibling leaves out a batch whose first entry counts nothing, or is alone written off | Fixed as 385 | The tester's case was run again. By reading, `checkOmission` judges every copy by all of a batch's positions. |
 | A refill never asks retired nodes | Fixed as 394 | The tester's case was run again. |
@@ -63,3 +62,4 @@ No node can tell that from a loss, so even a rule that hears every seat would ta
 - A dealer may hear 33 first notes, where e4252846 gave each exactly 10. That follows from sending them to the next proposers, and is a real cost for eight dealers.
   In return a phase takes 192 links in place of 640. A new test pins that, and that no block gets over 11 notes. Going back to 10 would spread a phase over 20 blocks.
 - `TestSparesGiveWayAsTheDiskFills` was weaker. Its limit was the product's own constant, and once that was a half, its spares fitted from the start, so no write met a full cap. It now states the half itself, has its former caps in bytes, and checks after every write.
+- `hideOutcome` keeps a decided block from three dealers. Once gateways fed dealers after any short read, they got it that way, and rightly served a grant that `TestVotersDoNotDenyAGrantThatMayBeInForce` wants undecided. It failed in 6 runs of 12. The fault now covers that method too, and no assertion changed.

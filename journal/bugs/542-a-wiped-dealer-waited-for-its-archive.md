@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **What is left.** With the default `hot_volumes` a snapshot is as a rule beyond the mark, so the dealer still waits, unless it starts empty with `full_replay`. The cure is a snapshot no later than the mark, which dealers do not offer. `TestAWipedDealerReplaysWhatItsFailingArchiveMayLack` is expected to fail.
+
+Two more cures were weighed, and not built. A replay whenever the archive is down passes that test, but fills the disk on any long ledger. Fetching only the volumes beyond the mark, into the folder `kept`, would do. But that folder gives way to any failure or want of room, and its files would then be columns on which a vote rests.

@@ -10,6 +10,6 @@
 
 **Fix.** A standby goes by the statuses that dealers give its audits. It is in touch while it reaches the height of one that is stocked, or of any once a threshold have answered. Its feeder's answers would not do, since a pool may be cut off together. After 15 s without that it is not stocked, until it also has the columns that it missed.
 
-**Cost.** A standby that has had no such word for 6 s asks one dealer a second. A pool that is cut off with its dealer takes 30 s to say so. A dealer of e4252846 never notices, so a tester found that a standby which is cut off with one stays ready. Distrusting all such dealers would have every standby ask them all during an upgrade.
+**Cost.** A standby that has had no such word for 6 s asks one dealer a second. A pool that is cut off with its dealer takes 30 s to say so. A dealer of e4252846 never notices ([584](584-a-standby-believes-an-earlier-dealer.md)).
 
 **Tests.** `TestAStandbyThatIsCutOffIsNotReady`. `TestAStandbyStaysReadyBesideDealersThatAreDeadOrNotReady` guards against false alarms.
