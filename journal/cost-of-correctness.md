@@ -50,6 +50,14 @@ After that fix, with two scenes at once:
 | `twice` | 93, 98, 93%; 39, 40, 39 | 96, 92, 96%; 39, 38, 39 |
 | `fivefold` | 83, 89, 89%; 52, 51, 52 | 86, 91, 92%; 51, 51, 51 |
 
-In `fivefold` members still open 17% more connections, which is not traced.
+In `fivefold` members still opened 17% more connections. A build that logged the reason for each dial then played two smaller forms of that scene once each, with four dealers on four busy cores. The load fell behind its schedule in both.
+
+| Clients | Connections, e4252846 | Later | Dials for hedges | For paid detours | For trials | For free detours |
+|---|---|---|---|---|---|---|
+| 600 | 3,193 | 3,339 | 1,436 | 1,894 | 79 | 12 |
+| 3,000 | 12,692 | 13,053 | 7,313 | 5,158 | 885 | 245 |
+
+**The 17% did not show there, only 5 and 3%.** Two kinds of dial are new, and take no token: [trials](leaving-a-gateway.md) and [a starved member's detours](one-detour.md). They were 3 and 8% of all, so they probably make the difference.
+Each is paced by time, and is a fallback, which a full gateway declines before the handshake. They stay, since without them a liar can hold a member for good. The worst 10 s had 103 and 82% of capacity, against 116 and 97% in e4252846.
 
 **The whole of `make test-collapse` still fails two scenes of twelve** at c2340f8d, with four at once on another machine: `cpu` at 62%, and `fivefold` at 77%. An earlier run there gave 75 and 78%. e4252846 was not run there, so whether `fivefold` has become worse is open.

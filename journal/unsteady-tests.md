@@ -46,6 +46,10 @@ That conclusion was wrong, and [the second design was built later](slow-disks.md
 
 In CI, `siege` now has the disk and the cores to itself, in a stage of its own. Its limits, rate and seed are unchanged, and its files are on the disk. That costs about three minutes.
 
+## A look-up in a starved test
+
+`TestAFalsePastCommitteeDoesNotShutOutTrueReceipts` failed once under the race detector, beside an overload on the same four cores. Its look-up gave `too few dealers answered`. That has 2 s of real time, and the test took 6.3 s, so we suppose that it ran out. That is not proven, and the test is unchanged.
+
 ## A second opinion
 
 A model that made none of these changes found three of them as strict as before. It objected to two.

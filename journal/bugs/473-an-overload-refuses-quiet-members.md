@@ -18,4 +18,7 @@
 
 So the limit can be met, but only by a longer queue, and that is what makes a narrow link collapse. A refused member loses nothing and is told when to return, so the patch stayed out.
 
+A later attempt gave the quarter only to windows of over 256 places. That refused 1,985 members and passed every test of the model, with the worst delay exactly at its limit of 2.5 s. An eighth refused 2,661, and a quarter for members that hold nothing 4,430.
+It was not played on real processes. It lengthens the queue in every overload, and the scene `fivefold` has no margin, so it stayed out too.
+
 **Tests.** The case "all but the busiest" of `TestALastingOverloadSparesMostMembers` is expected to fail.

@@ -1,6 +1,6 @@
 # 602. A read of an earlier block fed no dealer that lagged
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, on real processes. It is in e4252846 too.
 
@@ -13,4 +13,4 @@ A dealer that restarts while it is cut off from every node still answers nobody,
 
 **Cost.** Such reads now bring a small question to each dealer, at the pace and within the budget that look-ups had, and only while the ledger has stood still for 3 s.
 
-**Tests.** `TestAReadOfAnyBlockHasTheGatewayFeedADealerThatLags` and `TestAGatewayThatHasRestartedFeedsADealerFromAnother` fail without the fix. The tester's cases pass with it.
+**Tests.** `TestAReadOfAnyBlockHasTheGatewayFeedADealerThatLags` and `TestAGatewayThatHasRestartedFeedsADealerFromAnother` fail without the fix. The tester's cases pass with it, but for the dealer's restart. No cure for that was tried, and `TestADealerThatRestartsWithOnlyAGatewayInReachServesReads` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
@@ -72,6 +73,26 @@ func TestDealersThatWillNotTellTheTimeCountAgainstACorrection(t *testing.T) {
 	if by := oneOfSeven(now, 100*time.Second).CompareClocks(append(readingsOf(now, 100, 100, 100, 0), Reading{Asked: now}, Reading{Asked: now}), now); by != 0 {
 		t.Errorf("three clocks of seven move another by %v", by)
 	}
+}
+
+// Two of seven dealers are dead, so the slow clocks' votes are needed.
+func TestEverySlowClockThatIsNeededIsCorrected(t *testing.T) {
+	knownbug.Fails(t, 600, `dates its block \S+ back`, func(t *testing.T) {
+		const hour = 3600
+		now := time.Unix(1e9, 0)
+		for _, c := range []struct {
+			others []time.Duration
+			lead   time.Duration
+		}{
+			{[]time.Duration{25 * hour, 25 * hour, 25 * hour, 25 * hour}, 25 * hour},
+			{[]time.Duration{100, 100, 100, 0}, 0}, // it has restarted on a quiet ledger
+		} {
+			by := oneOfSeven(now, c.lead*time.Second).CompareClocks(readingsOf(now, c.others...), now)
+			if left := c.others[0]*time.Second - by; left > ClockSlack {
+				t.Errorf("beside clocks that are %d s ahead, a dealer dates its block %v back", c.others, left)
+			}
+		}
+	})
 }
 
 func TestLateAnswersMoveNoClock(t *testing.T) {
