@@ -82,12 +82,26 @@ func (l *Ledger) noteNewReceipt(r *Receipt) {
 	}
 }
 
+// outageKey marks the context of an attempt whose call a gateway has promptly failed, which mere slowness does not cause.
+type outageKey struct{}
+
+// maxNewsAge is how long word of the roster serves a call that is only slow.
+const maxNewsAge = time.Minute
+
+// newsNeededFrom returns from when on an attempt needs word of the roster. Keys may be retired while a call waits.
+func newsNeededFrom(ctx context.Context, began time.Time) time.Time {
+	if ctx.Value(outageKey{}) != nil {
+		return time.Now()
+	}
+	return time.Now().Add(-min(time.Since(began), maxNewsAge))
+}
+
 // maySend reports whether a draft's parties are known to be in force, since a thief may hold keys that are retired. It asks the
 // gateway that would get the trade, unless the Ledger has just had word of the roster, or keeps none.
 func (m *Member) maySend(ctx context.Context, g *gateway, d *Draft, began time.Time) (bool, error) {
 	l, covered := m.ledger, true
 	if r := l.Roster(); r != nil && r.Number > 0 {
-		err := l.news.refresh(ctx, g, began, l.options.Patience, func() error {
+		err := l.news.refresh(ctx, g, newsNeededFrom(ctx, began), l.options.Patience, func() error {
 			tip, err := m.awaitedTip(ctx, g)
 			if covered = err == nil && (tip.Roster.Number == 0 || l.Roster().Speaks(l.verifier, tip.Roster)); covered {
 				_, err = m.rosterAt(ctx, tip)

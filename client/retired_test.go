@@ -109,3 +109,30 @@ func TestASaveThatIsShedProvesTheTipOnce(t *testing.T) {
 		}
 	})
 }
+
+// retireInAnOutage turns trades away for two seconds, in which bob's keys are replaced. None may come after that.
+func (g *grid) retireInAnOutage() {
+	began := sync.OnceValue(func() time.Time {
+		g.replaceKeys("bob", newBob)
+		return time.Now()
+	})
+	g.atSubmit(func() error {
+		if time.Since(began()) < 2*time.Second {
+			return code.Unavailable
+		}
+		return nil
+	})
+}
+
+func TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		g, p := newSimulatedGrid(t)
+		p.expect(arrives, nil)
+		g.retireInAnOutage()
+		receipt, err := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author).Submit(t.Context(), counterparty, body)
+		if receipt != nil || !errors.Is(err, client.ErrUnknownMember) {
+			t.Errorf("the trade was saved for a retired key, or gives %v", err)
+		}
+	})
+}

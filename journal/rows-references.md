@@ -9,7 +9,7 @@ Testers and reviewers, all models, left these as suspicions or as the rest of a 
 | A recovery forgets a written-off trade, which then returns | Run: the retry gets the first receipt. The scene no longer waits for nodes that lack their archives to be ready. |
 | A saved deal fails while a new key awaits its decree | Fixed earlier, as bug 297. |
 | A damaged queue file lets a saved trade be withdrawn | Run: it is `in_doubt`. |
-| The repeat of a request with no key trades twice | Guarded after a 202 or a crash ([415](bugs/415-a-keyless-trade-blocked-equal-ones.md)). If a 200 is lost on its way, nothing tells the repeat from a second trade. |
+| The repeat of a request with no key trades twice | Guarded after a 202 or a crash ([415](bugs/415-a-keyless-trade-blocked-equal-ones.md)). A lost 200 is [556](bugs/556-a-keyless-request-whose-answer-is-lost.md). |
 | An offer is signed twice after a lost disk, or if its time is spelled otherwise; its terms stay on disk | [421](bugs/421-an-offers-key-was-only-a-file.md), fixed except for the default expiry. |
 | A damaged record of an offer's key fails every repeat | By reading, rightly, since an offer may be out. The message now says what to do. |
 | A cancellation ignores the expiry in its body | Fixed ([429](bugs/429-a-cancellation-ignored-its-body.md)). |
@@ -22,3 +22,11 @@ Testers and reviewers, all models, left these as suspicions or as the rest of a 
 | Two `deal accept` both succeed if a slip's lock is held for over 2 s | Read, and not run. Both print the one receipt. Saying `replayed` to both would be worse. |
 | A backup brings back a request that was withdrawn since | Read, and not run. A withdrawal is on no ledger, so nothing can know of it. |
 | An acceptance's key can serve a plain trade too | Read. They are two trades that the caller asked for, and each is saved once. |
+| A draft that meets its order saved for other keys lists no use | Fixed with [425](bugs/425-void-under-a-former-key.md), by reading. |
+| The list of uses has no checksum | Read, and not run. A damaged record can give a freed reference its old receipt, marked as a repeat. |
+| With no roster, `Submit` by address derives another ID than with one | Read, and not run. It takes a replaced counterparty and a rollback that no search finds, so it is part of [316](bugs/316-a-disk-image-doubles-a-debt.md). |
+| An acceptor's fast clock marks an open offer expired for good | Read, and not run. That keeps the refusal true, since nothing is sent afterwards. |
+| `Member.Now` takes a block that was dated before an outage | Not examined. |
+| A key with a tab that e4252846 queued fails after the upgrade; offers get 422 while a new key awaits its decree; a cut-off upload gets 500 | Seen by a tester, and not run again. Each is an error that the caller is shown, for a request that saved nothing. |
+| A move adopts another outbox's old trades, and another's void trade takes the reference | Read, and not run. Part of [559](bugs/559-a-recovered-reference-swallows-an-equal-order.md). |
+| An acceptance that was adopted from another outbox is not read back once its slip is deleted | Read, and not run. Its use has no position, so it needs `member recover --from 1`. |

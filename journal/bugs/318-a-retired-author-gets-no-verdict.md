@@ -1,6 +1,6 @@
 # 318. An author that is retired in flight gets no verdict
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -12,6 +12,8 @@
 
 **Fix.** A gateway serves a retired key the very roster that retired it, at a stranger's cost, and nothing else. In both SDKs a download ends once every gateway refuses the member.
 
-**Cost.** A retired key learns the other changes of that one roster. If a further roster is ordered before the author asks, or the gateways run e4252846, the answer is still `stale_roster`, but at once and with true advice. Refusals prove nothing, so they never make it `unknown_member`.
+**Cost.** A retired key learns the other changes of that one roster.
 
-**Tests.** `TestARetiredKeyGetsTheRosterThatRetiredItAndNothingElse`, and `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict`. The latter was rewritten: while it was expected to fail, it asked for that unproven verdict.
+**Left.** If a further roster is ordered before the author asks, or the gateways run e4252846, the answer is still `stale_roster`, but at once and with true advice. Refusals prove nothing, so they never make it `unknown_member`.
+
+**Tests.** `TestARetiredKeyGetsTheRosterThatRetiredItAndNothingElse`, and `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict`. `TestARetiredAuthorThatIsRefusedTheRosterGetsItsVerdict` is expected to fail. `TestRefusalsAloneCallNoTradeVoid` shows the same refusals for a trade that binds.
