@@ -160,3 +160,16 @@ func TestASecondDeviceThatIsRecoveredSwallowsNoOrder(t *testing.T) {
 		g.answers(o, body, 2, "")
 	})
 }
+
+func TestDeletingTheFoldersOwnSlipsFreesARecoveredReference(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 559, `gets position 1 and <nil>`, func(t *testing.T) {
+		g := newGrid(t)
+		profile := g.install(1)
+		restored := g.backUp(profile)
+		g.order(profile, "order", body)
+		g.recoverOutbox(restored)
+		g.must(exec.Command("find", filepath.Join(restored, "outbox"), "-maxdepth", "1", "-name", "*.slip", "-delete").Run())
+		g.answers(g.startOnLongLedger(restored), body, 2, "")
+	})
+}

@@ -70,6 +70,16 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	ts.saves(g.Genesis, inTime)
 }
 
+func TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	g.retireInAnOutage()
+	got := ts.expect(code.UnknownMember, request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body})
+	if blocks := g.Blocks(); blocks[len(blocks)-1].Header.End() > 1 {
+		t.Errorf("the trade was saved for a retired key: %s", got.Message)
+	}
+}
+
 func TestTypeScriptFetchesTheRosterOfATradeThatItReads(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)

@@ -10,4 +10,4 @@
 
 **Tried.** [Lineages](../two-outboxes.md) tell that another outbox made the trade, but not whether that one is lost. Passing over such trades doubled a moved profile's retries, and was undone. The answer now says that it is a repeat, in the command, the agent and the SDK.
 
-**Tests.** `TestAReceiptSaysIfItIsARepeat`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder` is expected to fail.
+**Tests.** `TestAReceiptSaysIfItIsARepeat`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder` and `TestDeletingTheFoldersOwnSlipsFreesARecoveredReference` are expected to fail.

@@ -8,8 +8,8 @@
 
 **Cause.** One proof of the roster served a whole call, so that [retries in an overload](317-save-encrypts-to-a-retired-key.md) add no load.
 
-**Fix.** Once a gateway has failed the call promptly, each attempt needs word of the roster from the last second. Otherwise that word lasts a minute.
+**Fix.** In both SDKs, once a gateway has failed the call promptly, each attempt needs word of the roster from the last second. Otherwise that word lasts a minute.
 
-**Cost.** In an outage, a `Ledger` proves the tip up to once a second. A call that is only slow, or shed, can still send to a key that was retired in that minute.
+**Cost.** In an outage, a `Ledger` proves the tip up to once a second, and in TypeScript each running call does. A call that is only slow, or shed, can still send to a key that was retired in that minute.
 
-**Tests.** `TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey`.
+**Tests.** `TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey`, `TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage`.
