@@ -13,8 +13,8 @@ import (
 
 const keylessTrade = "POST /v1/trades?to=bob&wait=300"
 
+// It is not parallel, since another test's child process holds every socket open between its fork and its exec.
 func TestAKeylessRepeatIsRefusedIfTheAnswerWasNotRead(t *testing.T) {
-	t.Parallel()
 	g := newGrid(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	g.must(err)

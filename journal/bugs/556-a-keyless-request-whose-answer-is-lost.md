@@ -15,3 +15,5 @@
 **Cost.** An empty file, which is not synced, for each request with no key. A caller that reads only the start of a receipt may be taken for one that lost it.
 
 **Tests.** `TestAKeylessRepeatIsRefusedIfTheAnswerWasNotRead`, `TestAKeylessRepeatIsRefusedIfTheAgentDiedBeforeItsAnswer`. `TestAKeylessRepeatIsRefusedIfItsCallerLostTheAnswer` is expected to fail.
+
+The first of these failed once in 40 runs, because a forked child kept the caller's socket open, so that it had not hung up yet. It failed in 111 of 400 runs beside forks, and in none of 400 without. It now runs alone.
