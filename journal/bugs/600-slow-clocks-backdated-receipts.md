@@ -21,7 +21,7 @@ A voter counts a block's age from when it checked the proposal. If it never did,
 | f + 1 votes overrule a doubt | [One fast clock then lets the liars date the ledger ahead](50-one-slow-clock.md), with every dealer up. |
 | A dealer trusts the time that has passed since the last block | It needs slack in each block, which liars can add up. Nor does it outlast a restart. |
 
-**Cost.** While the liars and the dealers out of reach are at most f together, a wrong date takes as many wrong clocks as before. Beyond that it could take fewer. So a correction needs half of all seats, unless the last sealed date and the time since bear it out. None is over a day.
+**Cost.** While the liars and the dealers out of reach are at most f together, a wrong date takes as many wrong clocks as before. Beyond that it could take fewer. So a correction needs half of all seats, unless the last sealed date and the time since bear it out. None is over a day. Fewer than half set no clock back, since a few fast clocks only lose their turns.
 Beside a dead dealer, two fast clocks of three now outvote the right one. A dealer asks at most once in 2 s, and never while all clocks agree and nobody lies.
 
 **What is open.** If half of the clocks that answer are slow, nothing tells that from half being fast, and the slow ones date the ledger. So do clocks that those bounds leave slow, if their votes are needed. Two of seven that restart slow, on a ledger that has been quiet, are such a case: to overrule them would let a minority date the ledger far ahead, for good.

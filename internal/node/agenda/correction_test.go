@@ -53,6 +53,8 @@ func TestOnlyMostOfAQuorumMoveAClock(t *testing.T) {
 		{[]time.Duration{100, 100, 100}, 100, 0}, // no quorum
 		{[]time.Duration{900, 900, 0, 0}, 900, 0},
 		{[]time.Duration{900, 900, 100, 0, 0}, 100, 0}, // half are not most
+		{[]time.Duration{-900, -900, 0, 0}, 0, 0},
+		{[]time.Duration{-900, -900, -100, 0, 0}, 0, 0},
 		{[]time.Duration{900, 900, 100, 0}, 100, 100},
 		{[]time.Duration{100, 100, 100, 0}, 0, 0}, // three of seven, and no block bears them out
 		{[]time.Duration{900, 900, 900, 0}, 100, 0},
