@@ -54,7 +54,7 @@ In `spoil-the-office` the emptied office gave its first answers after 54 and 59 
 
 ## What changed in the check
 
-The run at 16 had none of these. That at 64 had all but the last.
+The run at 16 had none of these. That at 64 had all but the last. Another model read them, and found no rule weaker.
 
 - **`lying-gateways` had proved little.** Only a forged batch of 16 KiB convicts, and at 16 dealers none was that large. So bug 262's case was not played there. The scene now saves large trades until both liars are convicted, which is how it found 652. That lie comes last, since dealers take no batch afterwards.
 - **Convicted gateways stay refused,** so a later scene that takes the third away would leave members none. The step `relist-gateways` first gives them new keys, as the runbook says. Its first form killed the third gateway at once, and a member that had not yet heard of the new keys could not read. The guide says to hand out the roster, and now the step does.

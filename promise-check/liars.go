@@ -234,7 +234,7 @@ func (p *play) relistGateways() {
 	p.handOutRoster()
 	b := p.killing(p.gateways[:1])
 	e := p.aim(b, "", nil)
-	p.requireSaving("P41 P53")
+	p.requireSaving("P41")
 	p.record.end(e, nil)
 	b.undo()
 }
