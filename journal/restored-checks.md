@@ -74,3 +74,21 @@ Every test's gateways, office and members now have their own. Plain `sealed dev 
 | The promise check held with files in memory, and at low rates | [Run again](check-of-06bf5d8.md) on a disk, and at 16 dealers at the default rate |
 | An archive was not whole at rest; saving resumed after 14.5 s; `make test-narrow` lost two processes | The first is 241, and the second may be 239. The third is not yet run again |
 | CI plays 3 of 12 scenes of collapse, and 3 of 57 of the promise check | Left so far |
+
+## The unsteady tests that e4252846 listed
+
+These were run again on three shared cores.
+
+| What was said | Now |
+|---|---|
+| The overload of CPU fails; storms halt | Bugs 232 and 207, above. Not run again here |
+| Storm 9943, and the tests of 234 and 235 | Both fixed. 234's test passed 10 of 10 |
+| Bug 97's test passes if the dealer misses its turn | It showed the bug in 10 of 10 |
+| Tests in real time fail at a load near 200 | All of `internal/lab/theft` passed once beside other runs. That load was not played |
+| `siege` and `handover` time out with archives; `make test-one-machine` | **Not run:** they need more cores |
+| A planted lost trade replays 0 times of 10 | **Not settled.** The search had not found it after seven minutes, and was stopped. The other plants were not run |
+| An unsynced write survived a VM's loss of power | Needs VMs. [Every later run](check-on-separate-machines.md) lost such writes, and the cause is unknown |
+| Eight tests that were mended on an inferred cause | `TestRawSplitsAndShares` and `TestACheckpointNeverMovesBack` passed 20 of 20, `TestStrangersTakeNoPlacesFromMembers` 10 of 10, and `TestTranscripts/parts` 3 of 3. `TestDemoLeavesNothingBehind`, `TestScatteredNotes` and `TestPowerFailsAtEveryWriteOfARekey` passed once. `TestFaults` [was traced](unsteady-tests.md) |
+| Gaps | The ordering tests have heirs, above. 19 promises still had [no rule](check-of-daceb98.md) at daceb98. The other two gaps were not looked at |
+
+One more test failed meanwhile. `TestAnErasureGoesBeforeTheNewTerm` held up every sync whose path had the word `secrets`, so it hung under a temporary folder of such a name. It now goes by the file's own name, which a second model found no weaker.

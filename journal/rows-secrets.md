@@ -19,8 +19,14 @@ Independent reviewers and testers, all models, listed these from the records or 
 | A dealer offers before its history is synced | Not reproduced. No offer vouches for a column any more, since a dealer syncs its history before its first vote. The tests of H8 pass, which wipe whole folders. No run cut the power at just that write |
 | A moved key leaves a twin; an old folder brings one back; a read-only data disk; the race in the sweep of key shares | Fixed earlier: bugs 364 and 367 |
 | Nodes sign some messages twice, so one computing fault may give a key | Guarded, by reading: `sign.PrivateKey` computes each signature twice, and verifies it. Constant time was not measured |
-| A thief with a data folder and its operator's key votes with no alarm | Not tried. That key owns the node, and the spare exists so that it can restore the vote |
-| Heirs of an unordered transfer sign anchors; uploads of an unordered roster; small leaks; floods of a gateway; liars cost a member its priority; junk is ordered | Not tried |
+| A thief with a data folder and its operator's key votes with no alarm | A limit that the threat model states. In the heists the thief opens every spare that it copies, and gets no key of a seat that does not count. That key owns the node, and the spare exists so that it can restore the vote |
+| A liar has a lagging winner's keys erased | Not within the threshold. With old keys it could: [625](bugs/625-a-liar-had-a-winners-keys-erased.md) |
+| Heirs of an unordered transfer sign anchors | A limit under bug 95. By reading, a page's committee must also verify under the chain key, so without that their anchor names only a true one. `TestHeirsOfAnUnorderedTransferMisleadNoMember` passed 20 times |
+| The head of an unordered roster puts out the authority's upload | Read, and not run. Made-up heads displace only other flat uploads, and from version 2 on the authority makes none. On a ledger of version 1 it is still so |
+| `--as-of` shows which positions were refused; `deal offer` hints at a recent member; liars mark a member by its gateway | Not run, and left. The first is the documented count in a statement, and names nobody. The others are weaker forms of bug 92 |
+| Flooding connections delay a gateway's members | No new attempt. `TestAFloodKeepsNoTurnForGood` passes. The cure in bug 223 changes admission, and takes more cores to judge than were free |
+| Liars cost a member its priority | No new attempt. A framed member's acks are exactly a cheater's (bug 65), and to open the disputed share would be a new protocol that gives liars a 22nd |
+| A lying gateway has junk ordered | A limit, not run. P11 forbids that a node can tell a member's trade from another |
 | Bugs 92 and 94, and a committee with 22 bad dealers | Limits, with proofs in their files |
 
 ## Where a sentence was the only defence
@@ -31,9 +37,23 @@ Independent reviewers and testers, all models, listed these from the records or 
 | The archive's key must not be able to delete | Guarded: bug 398 |
 | Let no node's operator run a gateway | Refused: [506](bugs/506-a-nodes-operator-could-run-a-gateway.md) |
 | Turn off core dumps | The process does: bug 366 |
-| Turn off swap | The shipped units forbid it. A process cannot: copies of secrets lie all over its heap, and locking that takes a privilege. To refuse a start would end the README's first command on most laptops |
+| Turn off swap | The shipped units forbid it. A process cannot: copies of secrets lie all over its heap, and locking more than 8 MB takes a privilege. To refuse a start would end the README's first command on most laptops |
 | Keep `key.mark` and the data on different volumes | Not guarded. A node can compare devices, but not see what a snapshot covers, and a machine's image takes both ([bug 97](bugs/97-whole-machine-rollback.md)). To refuse one volume would stop every node that has the shipped layout at its upgrade |
 | Wipe one node at a time | `retire-node` refuses unless the pool keeps a stocked node. No program is asked before a disk is wiped |
 | Revoke a removed member's grants | `propose` lists the grants that stay, also for `replace-key`. It cannot tell whose they are, since P11 needs a grant's key to be unlinkable to a card |
 | Give a name to nobody else | Each holder is shown that the account is joined, before it signs. A refusal would bar the return after a theft, and a member that has lost its key has nothing to prove itself with |
 | Hold receipts against an anchor | `verify` says `unanchored`, and succeeds, since fooling it takes 22 stolen shares |
+
+A second model judged the unguarded rows anew, by reading, and added no guard. To refuse one volume, a removal beside a grant, a reused name or an unanchored receipt would each break a use that e4252846's documents allow. And no program is run before a disk is wiped.
+
+## Runs
+
+All had three shared cores. The code was 06bf5d80, or that with bugs 625 to 631 fixed.
+
+| What | Code | Result |
+|---|---|---|
+| `make test-keys-planted` | Before | All flaws but one were caught. That one's test timed out, since its ten clusters each waited 90 s in turn. Tests now stop at their first failure, which a second model found no weaker, and it is caught in 144 s |
+| The patches of the four sets of planted bugs in `internal/lab/planted` | With 625 | All apply |
+| The testers' six first cases of secrets, and their controls | Before, and with 625 | All pass |
+| 400 heists | After | All pass |
+| `moving_attacker`, 22 dealers among 44 nodes | After, but for 631's second sync | No violation in 9 handovers, with 32 nodes taken over and reset. Secrets went within 0.92 s |

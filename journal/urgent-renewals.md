@@ -37,3 +37,18 @@ Unlike later versions it does not wait for all 64 offers, since e4252846 would a
 The price of sparing the members is that an earlier node or auditor says `a note of kind 10`, and not `too_old`. The auditor even calls the block bad. [Bug 507](bugs/507-an-urge-that-cannot-be-sealed.md) is another.
 
 Two cases still wait, for at most 15 minutes: a seat's second reset in a round, and a reset whose node has not asked before a draw opens and lapses.
+
+## Is anything weaker than e4252846 promised?
+
+A model that did not build urgent renewals held them against that build's promises.
+
+| Question | Verdict | Evidence |
+|---|---|---|
+| Can one leave fewer holders? | No. Once open it is an ordinary renewal, and its committee's first block waits for all columns | `TestALiarThatAsksForRenewalsLosesNoOldTrade` now plays urgent ones too |
+| Is secrecy weaker? | No. It seats the same nodes, and a draw that is due comes first. Its closing moves no draw | 400 heists, and [`moving_attacker`](rows-secrets.md#runs) with 32 resets |
+| Can liars stop earlier nodes before the decree? | They could | Fixed: [628](bugs/628-dealers-gave-way-to-an-urge.md) |
+| Does a version above 2 take all 64 offers? | **No,** and an early decree does more harm | Open: [508](bugs/508-an-earlier-auditor-calls-an-urge-bad.md) |
+| Can one refusing dealer keep a reset from its renewal? | Only an honest one that differs, and only if no majority is left without it: at four seats, beside one that cannot vote | 628 and 508 |
+| What do 21 more epochs in a round cost? | 21 pauses, of 0.3 to 1.4 s in that run, and 113 KB more for a newcomer with no later anchor. Each takes a reset that names its operator. No promise bounds the epochs, so it stays | `TestLyingOperatorsAddOneEpochEachAndDelayNoEviction` |
+
+Two cures were weighed and not built. Growing rests between urges would cut the 21 to about eight, but lying operators could then put off an eviction for five minutes. A flag that 64 offers set would restore that rule, but it changes snapshots, and one dead or lying winner in each handover would keep P29 from an upgraded ledger for good.

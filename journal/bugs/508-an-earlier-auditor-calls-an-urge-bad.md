@@ -8,6 +8,11 @@
 
 **Cause.** It learns that it is too old only from a committee's version, and no committee bears version 3.
 
+Two more faults have that cause. Both come from reading.
+
+- **Version 3 waits for no offers.** `propose` and `apply` [check the nodes](581-allowing-version-3-went-unchecked.md) instead, but e4252846's commands do not. So a decree that they enacted too early lets a reset stop the dealers that are not upgraded yet. A quorum has sealed that block, so saving goes on unless liars in it fall silent.
+- **Honest dealers can differ on whether urges are allowed,** if a new ledger's founding was followed by nodes of e4252846. An urge then [needs 33 dealers that allow it](628-dealers-gave-way-to-an-urge.md). With fewer, a reset brings no renewal until `allow-version 3` is enacted.
+
 **Why it is open.** [Committees of version 3](../urgent-renewals.md) were built, and cure this. But they stop every member and gateway of that build too, which is worse.
 
 **Tests.** `TestAnEarlierBuildLearnsThatItIsTooOldForAnUrge` is expected to fail. It shows the cause, and runs no earlier build.

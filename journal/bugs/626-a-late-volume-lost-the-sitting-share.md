@@ -16,6 +16,8 @@
 
 A tester of this fix had the twin's reads fail for 6 s, and it was erased all the same. A twin that cannot be read now stays too, unless the node has read or written it before, or holds that seat's keys.
 
+Such a start still counts as a lost watermark. So where three dealers of four did it at once, the shares stayed, but the tester's read failed all the same. That is [the wait for their operators](96-every-copy-lost.md), whose steps were not played here.
+
 **Cost.** One more read before such an erasure or a mending. Lapsed keys that a node has never loaded stay until its restart, its next offer, or the end of their epoch.
 
 **Tests.** `TestATwinThatCameAfterTheStartGoesOnlyWithItsEpoch`, `TestATwinThatWasNeverReadOutlastsALapsedOffer` and `TestALapsedOfferOnOneVolumeTakesNoOtherKeysWithIt` failed before the fix.
