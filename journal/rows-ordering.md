@@ -2,7 +2,7 @@
 
 | Row or lead | Verdict |
 |---|---|
-| `siege` on a disk that stalls | Fixed in part: [258](bugs/258-the-window-closes-on-fixed-costs.md), with [what is left](slow-disks.md). Bugs 100, 239 and 254 were read, and not tried again. |
+| `siege` on a disk that stalls | Fixed in part: [258](bugs/258-the-window-closes-on-fixed-costs.md), with [what is left](slow-disks.md). Bug 100 has a patch that is not in. Bugs 239 and 254 were read, and not tried again. |
 | A wiped dealer never votes beside f dead | Open as 207. A cure was built, and forked: [the halt is the choice](a-dealer-that-returns.md). |
 | Votes are not relayed | Fixed but for restarts: [470](bugs/470-votes-were-not-relayed.md). |
 | The lost scenarios of misleading links, and the count of open files | Restored, and they pass: `TestMisleadingLinksStallNothing`, `TestNothingLeaks`. |

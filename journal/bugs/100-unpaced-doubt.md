@@ -38,3 +38,9 @@ A fourth review saw the test of that last mend fail without it, and **found that
 The last two are below the 40 that `TestTradesThatNeedAnOverloadedDealerArePaced` asks of a dealer that keeps order. By reading, a real dealer admits a gateway's batches in the order in which they reach its queue, and opens several at once. So it would take a delivery that is sent again, or a small batch that overtakes large ones, to disturb the order. How often that happens was not measured.
 
 That is now mended too. One answer out of turn no longer shows that a dealer keeps up: it must have answered most of the batches from the missed one to the newest that it has answered. Without that, `TestTradesThatNeedAnOverloadedDealerOutOfOrderArePaced` printed `30 trades were saved, where the slowest dealer could check 50`. With it, 47 were saved in each of eight runs, and `TestADealerThatMissesOneBatchIsNotSparedTheRest` still passes. Nobody has yet tried to break this mend.
+
+**A dealer that says nothing for over 10 s.** To wait 30 s with every batch had let cheaters keep three times the room. In [a later patch](../prototypes/one-batch-waits-for-silence.patch), one batch in 20 s waits so long, if most of it needs the silent seats. Once the dealer answers that one, the rule for a long queue covers the rest.
+The case of twenty seconds then passes, and `TestTradesInDoubtKeepNoHonestTradeOut` keeps its limits. The first form cut the dealer that answers out of order from 47 trades to 39, so a batch gets no such wait once its seat has answered a later one.
+A steady overload at half of that dealer's speed saved 21 of 25 with the rule and without. All of this ran in simulated time only.
+
+**The patch stayed out,** because `make test-search` and the workloads have not run with it. With it, a batch that takes over 30 s is still lost. By reading, so is one of over 10 s if cheaters take the longer wait for a batch of their own, or a liar skips it and answers the next.
