@@ -85,7 +85,7 @@ func (o *Outbox) searchFormer(ctx context.Context, tip *ledger.Header) error {
 		switch {
 		case t.WrittenOff || o.ofSibling(t):
 			return errUnsearched // only the order itself tells whether it is that trade
-		case t.mark == nil || !t.ID.Undated() || o.hasHad(t):
+		case t.mark == nil || !t.ID.Undated() || o.lists(*t.mark, t.ID):
 			return nil
 		}
 		return o.keep(ctx, t)

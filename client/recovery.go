@@ -171,7 +171,7 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 		}
 		errDated := errors.New("the trade has a random ID")
 		err := o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
-			if t.mark == nil || o.hasHad(t) {
+			if t.mark == nil || o.lists(*t.mark, t.ID) {
 				return nil
 			} else if !t.ID.Undated() {
 				return errDated

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 
-	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/member"
 )
@@ -72,68 +71,10 @@ func (o *Outbox) noteFreed(mark share.Mark) error {
 	return o.addUse(u)
 }
 
-// hasHad reports whether the outbox has had a trade's slip, though that may have been deleted since.
-func (o *Outbox) hasHad(t *Trade) bool {
-	return o.lists(*t.mark, t.ID) || o.hasDrafted(t.ID) && !o.ofSibling(t) && !o.wasDamaged(*t.mark)
-}
-
+// lists reports whether the outbox has had a trade's receipt, though its slip may have been deleted since.
 func (o *Outbox) lists(mark share.Mark, id ID) bool {
 	uses, _ := o.uses.Of(mark)
 	return slices.ContainsFunc(uses, func(u member.Use) bool { return u.Salt == saltAfter(id) })
-}
-
-// draftMark lists a draft apart from its reference, since only a trade that is saved may change the next one's salt.
-func draftMark(id ID) share.Mark { return saltAfter(id) }
-
-// noteDrafted must come between the writing of a draft's slip and its sending.
-func (o *Outbox) noteDrafted(id ID) error {
-	return o.addUse(member.Use{Mark: draftMark(id), Position: o.changedAt()})
-}
-
-// hasDrafted reports whether the folder has held a draft. A snapshot can have a later stamp than its files, and then has an earlier time.
-func (o *Outbox) hasDrafted(id ID) bool {
-	uses, _ := o.uses.Of(draftMark(id))
-	return len(uses) > 0 && uses[0].Position <= o.changedAt()
-}
-
-// changedAt returns when the folder's list of files last changed, in nanoseconds, or zero.
-func (o *Outbox) changedAt() uint64 {
-	info, err := os.Stat(o.dir)
-	if err != nil {
-		return 0
-	}
-	return uint64(info.ModTime().UnixNano())
-}
-
-func damageMark(mark share.Mark) share.Mark {
-	slices.Reverse(mark[:])
-	return mark
-}
-
-// noteDamaged records that a reference's slip may be removed for the sake of a retry, and not to free it.
-func (o *Outbox) noteDamaged(mark share.Mark) {
-	if !o.wasDamaged(mark) {
-		_ = o.uses.Add(member.Use{Mark: damageMark(mark)}) // or else the error's advice must be followed
-	}
-}
-
-func (o *Outbox) wasDamaged(mark share.Mark) bool { return o.lists(damageMark(mark), ID{}) }
-
-// freedUnanswered reports whether a new draft's ID is that of an earlier one, which was saved, and whose
-// slip was deleted though its receipt never came. It then records that use, so that the next draft has another ID.
-func (o *Outbox) freedUnanswered(ctx context.Context, ord *order, id ID) (bool, error) {
-	if ord.Common || !o.hasDrafted(id) || o.wasDamaged(markOf(ord.Reference)) {
-		return false, nil
-	} else if held, _ := o.Has(ord.Reference); held {
-		return false, nil
-	}
-	t, err := o.member.readOwn(ctx, id)
-	if code.Of(err) == code.UnknownID {
-		return false, nil
-	} else if t == nil || t.mark == nil || o.ofSibling(t) {
-		return false, undecided(err)
-	}
-	return true, o.addUse(member.Use{Mark: *t.mark, Salt: saltAfter(id), Position: t.Position})
 }
 
 // reviveCommon reads a common order's trade back if its slip was deleted, or takes a sibling's.

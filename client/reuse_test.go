@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,10 +63,17 @@ func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := newGrid(t)
-			_, o := g.start(tradeAndFree(g, g.install(1)))
-			o.WaitUpTo(ample)
-			g.answers(o, body, 2, "")
+			ordersAgain := func(t *testing.T) {
+				g := newGrid(t)
+				_, o := g.start(tradeAndFree(g, g.install(1)))
+				o.WaitUpTo(ample)
+				g.answers(o, body, 2, "")
+			}
+			if name == "the receipt never came" || strings.HasPrefix(name, "a pruned outbox") {
+				knownbug.Fails(t, 550, `gets position 1 and <nil>`, ordersAgain)
+			} else {
+				ordersAgain(t)
+			}
 		})
 	}
 }
@@ -171,5 +179,30 @@ func TestDeletingTheFoldersOwnSlipsFreesARecoveredReference(t *testing.T) {
 		g.recoverOutbox(restored)
 		g.must(exec.Command("find", filepath.Join(restored, "outbox"), "-maxdepth", "1", "-name", "*.slip", "-delete").Run())
 		g.answers(g.startOnLongLedger(restored), body, 2, "")
+	})
+}
+
+func TestAnotherOutboxsVoidTradeTakesNoReference(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 559, `gets no receipt: replayed`, func(t *testing.T) {
+		g := newGrid(t)
+		g.inFlight(func() { g.replaceKeys("bob", newBob) })
+		g.answers(g.startOnLongLedger(g.install(1)), body, 1, client.ErrUnknownMember)
+		other := g.install(1)
+		g.answers(g.another(other, filepath.Join(other, "outbox")), []byte("another"), 2, "")
+	})
+}
+
+func TestAnAdoptedAcceptanceIsKnownAfterItsSlipIsDeleted(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 559, `a saved deal gives expired_offer`, func(t *testing.T) {
+		g := newGrid(t)
+		heir, offer := g.install(1), g.offerToAnn(time.Now().Add(-time.Minute))
+		g.saveOffer(g.install(1), offer)
+		g.recoverOutbox(heir)
+		g.tidy(heir)
+		if r, err := deal.Accept(within(t, ample), g.startOnLongLedger(heir), offer); r == nil {
+			t.Errorf("a saved deal gives %v", err)
+		}
 	})
 }

@@ -49,7 +49,6 @@ func (o *Outbox) load(path string) (*slip, error) {
 	}
 	s := new(slip)
 	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
-		o.noteDamaged(markAt(path))
 		return nil, code.Damaged.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
 			"Do not submit it under a new reference. After the next handover, run `sealed member recover --from 1`, "+
 			"and only then move the file out of the outbox, and submit the trade again", path)

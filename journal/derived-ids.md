@@ -44,7 +44,7 @@ At 20,000 trades a second a dealer has 50 µs for each in that step. **The cost 
 - Everyone can see that a trade came from an outbox, and nobody when it was drafted. A later era of the vault key could not go by such a birth.
 - A gateway asks one dealer for an undated trade's position before a look-up, to keep those that may wait for an archive in their own queue.
 - A member with former keys pays a proof of absence for each of them with each new reference in that week.
-- An outbox grows by 64 bytes for each trade, and 32 for each `Forget`.
+- An outbox grows by 32 bytes for each trade and each `Forget`.
 - Two outboxes of a member that use one reference for equal trades [are refused](two-outboxes.md).
 
 ## Wrong guesses

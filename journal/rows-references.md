@@ -28,5 +28,4 @@ Testers and reviewers, all models, left these as suspicions or as the rest of a 
 | An acceptor's fast clock marks an open offer expired for good | Read, and not run. That keeps the refusal true, since nothing is sent afterwards. |
 | `Member.Now` takes a block that was dated before an outage | Not examined. |
 | A key with a tab that e4252846 queued fails after the upgrade; offers get 422 while a new key awaits its decree; a cut-off upload gets 500 | Seen by a tester, and not run again. Each is an error that the caller is shown, for a request that saved nothing. |
-| A move adopts another outbox's old trades, and another's void trade takes the reference | Read, and not run. Part of [559](bugs/559-a-recovered-reference-swallows-an-equal-order.md). |
-| An acceptance that was adopted from another outbox is not read back once its slip is deleted | Read, and not run. Its use has no position, so it needs `member recover --from 1`. |
+| `Forget` and a new order, replayed from a disk image, double that order | Read, and not run. Its salt was random, and is [lost with the image](derived-ids.md#what-remains). |

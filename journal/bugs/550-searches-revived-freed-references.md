@@ -1,6 +1,6 @@
 # 550. A search gave a freed reference its old trade back
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -8,10 +8,17 @@
 
 **Cause.** Parallel writers left the stamp behind the last receipt, and the search from there took a deleted slip for a lost one. A recovered slip had a second file. A pruned folder looked like a backup that had missed its files.
 
-**Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A folder that changed after its stamp was pruned, and vouches for the stamp's position. At first a copy with fresh times did too, which doubled a retry.
+**Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A search lists a slip that is newer than a restored stamp, and a void trade is listed with its verdict.
 
-The same tester then found two trades that the list of uses lacked, so that the next order took their ID. A search now lists a slip that is newer than a restored stamp. And each draft is listed before it is sent: if its slip was deleted with no receipt, the next equal order looks it up, and takes another ID if it is saved. A slip that was seen damaged is exempt, since its owner removes it to retry, and so is a snapshot that is older than the draft. A draft that cannot be listed, as on a full disk, is not sent. A void trade is listed with its verdict.
+**Tried, and undone.** Two guesses freed more references, and testers doubled trades by each.
 
-**Cost.** A trade takes 32 more bytes of `stamp`, and one more sync. `recover --from` still brings back every trade from that position, as it is asked to. So may the copy of a pruned folder that keeps no times.
+- A folder that had changed after its stamp was taken for a pruned one. Copying a backup's files into a new folder looks the same.
+- Each draft was listed, so that a deleted one freed its reference. The agent's own retry after a clean-up, and a restored snapshot, look the same.
 
-**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.
+**Left.** An equal order gets the old receipt, marked as a repeat, in these cases.
+
+- The outbox kept only `stamp`, and was then moved or recovered.
+- `recover --from` covered the trade, as the message for a damaged slip advises.
+- The slip was deleted before its receipt came, or a full disk kept the trade from being listed.
+
+**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, of which three cases are expected to fail, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.

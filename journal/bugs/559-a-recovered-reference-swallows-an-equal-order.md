@@ -6,8 +6,10 @@
 
 **How it showed.** A second device was given the member's key. Its first order equalled one of the first device's under the same reference, and got that receipt. So did a standing order after a recovery, whose slip in `recovered` had not been deleted with the others.
 
+A later tester showed three more cases. A mere move adopts another outbox's trades too. Another outbox's void trade takes its reference here. An adopted acceptance is listed with no position, so once its slip is deleted it is called expired, or is saved again.
+
 **Cause.** That device has the very files of a member that is restored from its key, whose retry must get its first receipt (N75, N76).
 
 **Tried.** [Lineages](../two-outboxes.md) tell that another outbox made the trade, but not whether that one is lost. Passing over such trades doubled a moved profile's retries, and was undone. The answer now says that it is a repeat, in the command, the agent and the SDK.
 
-**Tests.** `TestAReceiptSaysIfItIsARepeat`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder` and `TestDeletingTheFoldersOwnSlipsFreesARecoveredReference` are expected to fail.
+**Tests.** `TestAReceiptSaysIfItIsARepeat`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder`, `TestAnotherOutboxsVoidTradeTakesNoReference`, `TestAnAdoptedAcceptanceIsKnownAfterItsSlipIsDeleted` and `TestDeletingTheFoldersOwnSlipsFreesARecoveredReference` are expected to fail.

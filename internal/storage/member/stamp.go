@@ -129,38 +129,11 @@ func ReadStamp(dir string) (Stamp, error) {
 	if r.File != plain.Identity(f) || r.State > ProbablyNew {
 		r.State = Restored
 	}
-	if len(listed) == 0 && prunedSince(dir, f) {
-		listed = []uint64{r.Position}
-	}
 	// A snapshot of hard links shares the stamp, which so moves on without its slips. If not even position 0 is listed, the folder was only tidied.
 	if latest := slices.Max(append(listed, 0)); latest < r.Position && (len(listed) > 0 || r.State != Complete) {
 		r.State, r.Position = Restored, latest
 	}
 	return Stamp{r.State, r.Key, r.Position, len(listed) == 0}, nil
-}
-
-// prunedSince reports whether an outbox's list of files is as new as its stamp. Slips that it lacks were then
-// deleted, and not missed by a backup, which would keep the time of the folder as it listed it.
-func prunedSince(dir string, stamp *os.File) bool {
-	folder, err := os.Stat(dir)
-	if err != nil {
-		return false
-	}
-	file, err := stamp.Stat()
-	return err == nil && file.ModTime().Equal(ownTime(file.ModTime())) && !file.ModTime().After(folder.ModTime())
-}
-
-// ownTime rounds a time down to one whose last six digits a copy has only if it has kept the times of its files.
-func ownTime(t time.Time) time.Time {
-	const digits = 271_828 * time.Nanosecond
-	return t.Add(-digits).Truncate(time.Millisecond).Add(digits)
-}
-
-// setOwnTime must follow each write to a stamp. If it fails, the stamp only vouches for less.
-func setOwnTime(stamp *os.File) {
-	if info, err := stamp.Stat(); err == nil {
-		_ = os.Chtimes(stamp.Name(), time.Time{}, ownTime(info.ModTime()))
-	}
 }
 
 // readRecord gives zero for a position that is damaged, and the state Restored for a stamp that is empty or cut short.
@@ -245,7 +218,6 @@ func (s Stamp) Write(dir string) error {
 	err = movePosition(dir, old.Position, s.Position)
 	if err == nil {
 		err = binary.Write(f, binary.BigEndian, stampRecord{s.State, s.Key, s.Position, ^s.Position, plain.Identity(f), old.Lineage})
-		setOwnTime(f)
 	}
 	if err == nil && (s.State != Complete || old.State != Complete) {
 		err = errors.Join(f.Sync(), plain.SyncName(path))

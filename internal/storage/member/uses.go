@@ -61,7 +61,6 @@ func (l *UseLog) Add(u Use) error {
 	}
 	_, err = f.Write(binary.BigEndian.AppendUint64(slices.Concat(u.Mark[:], u.Salt[:]), u.Position))
 	if err == nil {
-		setOwnTime(f)
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
