@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -38,7 +38,7 @@ func TestADealerThatDoubtsADateAsksTheTimeUntilItsClockIsMended(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	l.State = ledger.NewState(l.Genesis)
 	voter, others := bareDealer(t, l), new(otherClocks)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		voter.ctx, voter.keys, voter.clockDoubts = t.Context(), new(handover.Keys), make(chan struct{}, 1)
 		voter.dealers = remote.Dealers(others, voter.committee)
 		go voter.correctClock()

@@ -2,9 +2,9 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -21,7 +21,7 @@ func TestGatewaysHearOfSlowWritesOnlyAsFarAsTheyLast(t *testing.T) {
 		"slow all the time":    {8, 2 * s, 0, 2 * s, 2 * s},
 		"slow half the time":   {20, 2 * s, 2 * s, 2 * s, 2 * s},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var w writes
 			says := func() time.Duration {
 				var took remote.Milliseconds

@@ -8,8 +8,9 @@
 
 **Cause.** Only `propose` asked the nodes, as in [273](273-apply-did-not-ask-again.md). And version 3 takes effect at once, but could be withdrawn like one that has yet to.
 
-**Fix.** `apply` asks again before it offers the decree. Both commands refuse a version below 3 once a threshold of dealers say that 3 is allowed.
+**Fix.** `apply` asks again before it offers the decree.
 
-**Cost.** Version 3 cannot be withdrawn even if no urgent renewal has happened. The ledger's rule is unchanged, so the command of e4252846 can still do that.
+**Tried and undone.** Both commands refused a version below 3 once 3 was allowed. `TestARollingUpgradeLosesNoTrade` then failed, rightly: the runbook says that allowing the present version withdraws a later one.
+So the second half stays, as a part of [508](508-an-earlier-auditor-calls-an-urge-bad.md). A cure needs a lasting sign that an urge was sealed.
 
-**Tests.** `TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom` and `TestUrgentRenewalsAreNotWithdrawn`. The transcript `undone-version` now allows and withdraws version 4, where it did version 2, with the same assertions.
+**Tests.** `TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom`.

@@ -10,10 +10,9 @@ import (
 
 // CheckAllowing refuses a decree that allows urgent renewals while a node says that it cannot
 // follow one, or a dealer says nothing. Other versions wait for the winners' offers, but that one is in force at once.
-// So it also refuses to withdraw it.
 func (o *Observer) CheckAllowing(ctx context.Context, version uint32, nodes []committee.Node, sitting *committee.Committee) error {
 	if version < committee.UrgentVersion {
-		return o.checkNoWithdrawal(ctx, sitting)
+		return nil
 	}
 	asked := make([]remote.Node, len(nodes))
 	for i, node := range nodes {
@@ -27,21 +26,6 @@ func (o *Observer) CheckAllowing(ctx context.Context, version uint32, nodes []co
 			return code.BadConfig.Errorf("protocol: %s does not support version %d, and would stop; have it upgraded or replaced first",
 				committee.Printable(nodes[i].Name), committee.UrgentVersion)
 		}
-	}
-	return ctx.Err()
-}
-
-// checkNoWithdrawal fails if a threshold of dealers say that urgent renewals are allowed. A block may then
-// hold one, which stops an earlier build, and the version that is allowed is the operators' only sign of that.
-func (o *Observer) checkNoWithdrawal(ctx context.Context, sitting *committee.Committee) error {
-	allowing := 0
-	for _, a := range o.ask(ctx, remote.Dealers(o.links, sitting), remote.StatusRequest{Progress: true}) {
-		if a.heard() && a.Progress != nil && a.Progress.Allowed >= committee.UrgentVersion {
-			allowing++
-		}
-	}
-	if allowing >= sitting.Size().Threshold() {
-		return code.BadConfig.Errorf("protocol: version %d took effect when it was allowed, and cannot be withdrawn; give that or a later one", committee.UrgentVersion)
 	}
 	return ctx.Err()
 }

@@ -34,15 +34,3 @@ func TestUrgentRenewalsAreNotAllowedBesideAnEarlierNode(t *testing.T) {
 		t.Error("it is allowed though no dealer answers for this ledger")
 	}
 }
-
-func TestUrgentRenewalsAreNotWithdrawn(t *testing.T) {
-	l := ledgertest.New(t, 4)
-	for _, allowed := range []uint32{2, 3} {
-		reply := remote.StatusReply{Ledger: l.Genesis.ID(), Supports: 3, Progress: new(remote.Progress)}
-		reply.Progress.Allowed = allowed
-		o := &Observer{Genesis: l.Genesis, links: uniformNetwork{status: reply}, verifier: ledger.NewVerifier(l.Genesis)}
-		if err := o.CheckAllowing(t.Context(), 2, l.Genesis.Pools[0], l.State.Committee); (err == nil) != (allowed == 2) {
-			t.Errorf("allowing 2 after %d: %v", allowed, err)
-		}
-	}
-}
