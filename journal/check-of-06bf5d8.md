@@ -57,7 +57,7 @@ In `spoil-the-office` the emptied office gave its first answers after 54 and 59 
 The run at 16 had none of these. That at 64 had all but the last. Another model read them, and found no rule weaker.
 
 - **`lying-gateways` had proved little.** Only a forged batch of 16 KiB convicts, and at 16 dealers none was that large. So bug 262's case was not played there. The scene now saves large trades until both liars are convicted, which is how it found 652. That lie comes last, since dealers take no batch afterwards.
-- **Convicted gateways stay refused,** so a later scene that takes the third away would leave members none. The step `relist-gateways` first gives them new keys, as the runbook says. Its first form killed the third gateway at once, and a member that had not yet heard of the new keys could not read. The guide says to hand out the roster, and now the step does.
-- **P49's capacity was too low.** With ten trades in flight for each member the crawling cluster saved 3,826, and under overload 10,901. So the rule would have passed a fall of 72%. The capacity is now the best of 10, 20, 40 and 80 in flight. The old phases come first and are unchanged.
+- **Convicted gateways stay refused,** so a later scene that takes the third away would leave members none. The step `relist-gateways` first gives them new keys, as the runbook says. Its first form killed the third gateway at once, and a member that had not yet heard of the new keys could not read. The guide says to hand out the roster, and now the step does. That form has not been played.
+- **P49's capacity was too low.** With ten trades in flight for each member the crawling cluster saved 3,826, and under overload 10,901. So the rule would have passed a fall of 72%. The capacity is now the best of 10, 20, 40 and 80 in flight. The old phases come first and are unchanged. **The scene has not been played in this form.**
 - It prints each scene's longest time with no receipt.
-- It judges eight forgeries at once. One after another, they took eight minutes at 16 dealers.
+- It judges eight forgeries at once, which no run here did. One after another, they took eight minutes at 16 dealers.

@@ -18,3 +18,4 @@ In the run the errors themselves were not logged. Each of the four volumes had i
 **Not changed.** Fetched blocks are checked against their committee, which may come from another volume's common file. By reading, decay there still ends in this warning, until that file is replaced.
 
 **Test.** `TestADecayedCommonFileIsNotTakenForALossEverywhere` failed in ten runs of ten without the fix. Three earlier forms of it showed nothing: in a small archive the survey finds both files first, and a seat's copy that is not yet known to be false is never made again.
+The scene has not been played again with the fix.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Test.** `TestTheStateIsUnknownWhenNoNodeOfGenesisAnswers` failed without the fix.
+The scene has not been played again with the fix.

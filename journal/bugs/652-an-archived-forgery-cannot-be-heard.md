@@ -19,3 +19,4 @@ The first alone would leave the same harm when all accusers are wiped, or their 
 If all its accusers are wiped and join from snapshots, restarts still pardon a gateway until it forges again.
 
 **Tests.** `TestAForgeryIsStillProvenOnceItIsOnlyInTheArchives` fails without the first fix, and `TestADealerThatRefusesAGatewayAloneLacksNoColumn` without the second. The former showed nothing until it wiped a dealer, since a small ledger's manifests stay among the pending deliveries.
+The scene has not been played again with the fix.
