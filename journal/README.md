@@ -80,7 +80,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [costs-of-4e1e733](costs-of-4e1e733.md) | That commit's workloads on the grid, its costs by role, and other systems. |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since e4252846 cost the main job. |
 | **Checking and attacking** | |
-| [open-finds](open-finds.md) | Faults that testers have shown, and that have no number or test yet. |
+| [open-finds](open-finds.md) | Testers' leads that have no number or test yet. |
 | [restored-checks](restored-checks.md) | Which promises, tests and checks had been fitted to failures, and what became of each. |
 | [derived-ids](derived-ids.md) | Why an outbox derives a trade's ID from its order. |
 | [undated-ids](undated-ids.md) | What those IDs cost a dealer as history grows. |

@@ -61,3 +61,8 @@ The run at 16 had none of these. That at 64 had all but the last. Another model 
 - **P49's capacity was too low.** With ten trades in flight for each member the crawling cluster saved 3,826, and under overload 10,901. So the rule would have passed a fall of 72%. The capacity is now the best of 10, 20, 40 and 80 in flight. The old phases come first and are unchanged. **The scene has not been played in this form.**
 - It prints each scene's longest time with no receipt.
 - It judges eight forgeries at once, which no run here did. One after another, they took eight minutes at 16 dealers.
+
+## What a whole check takes
+
+At 16 dealers the scenes took 40 minutes on eight busy cores, with 8 GB of memory and about 15 GB of disk. At 64 a scene took 100 s on average, on ten cores and with 24 GB.
+So 32 cores should play both sizes in about 65 minutes, if the scenes at 64 are divided among three runs of twelve cores or more. That is an estimate. P56 needs spare CPU.

@@ -61,3 +61,17 @@ In `fivefold` members still opened 17% more connections. A build that logged the
 Each is paced by time, and is a fallback, which a full gateway declines before the handshake. They stay, since without them a liar can hold a member for good. The worst 10 s had 103 and 82% of capacity, against 116 and 97% in e4252846.
 
 **The whole of `make test-collapse` still fails two scenes of twelve** at c2340f8d, with four at once on another machine: `cpu` at 62%, and `fivefold` at 77%. An earlier run there gave 75 and 78%. e4252846 was not run there, so whether `fivefold` has become worse is open.
+
+## At fd9407da
+
+The first table's run was repeated on a 32-core EPYC, with the commits in turn. Each run saved all 91,745 trades, and none went through an outbox. The host kept the cores waiting for 22 to 237 s in a run, and the waits follow that.
+
+| | e4252846 | fd9407da |
+|---|---|---|
+| Dealers' CPU for a trade, µs | 5,577, 5,086, 5,415 | 5,042, 5,173, 5,112 |
+| Gateways' | 658, 614, 646 | 614, 612, 622 |
+| Worst p99, ms | 3,156, 1,970, 890 | 1,442, 1,091, 970 |
+
+So no cost shows through the noise. [Outboxes' trades](undated-ids.md) do have one.
+
+`make test-collapse` passed twelve scenes of thirteen at 41a736d0, in one run. `fivefold` kept 83%. **`cpu` failed, at 74%** ([232](bugs/232-the-start-of-an-overload-of-cpu.md)).

@@ -56,3 +56,13 @@ A model that made none of these changes found three of them as strict as before.
 
 - `siege` no longer meets another cluster's syncs, although the system is not cured. So the failing case is now `make test-stalling-disk`, with every check, which saved 19,357 at 564adfdb. CI does not run it. Its P8 failure is not traced.
 - The deadline's test let four crowds of nine be 300 splits late, which was 550 to 840 ms, where its ancestor allowed one crowd 250 ms. Now eight of nine must be within 100. In 20 raced runs on busy cores the worst of 180 crowds came to 60.
+
+## A transcript that a fix made impossible
+
+`controller` started its controller after the quorum was lost, and waited with no limit for its trade to reach a gateway. A new process now [checks its outbox](bugs/316-a-disk-image-doubles-a-debt.md) first, which needs a quorum, so the transcript hung in two runs of two.
+Sending unchecked would double a trade after a disk image. So the controller now starts and checks before the crash, and sends after it. The assertions are unchanged.
+
+## A look-up that ran out of time
+
+`TestAFalsePastCommitteeDoesNotShutOutTrueReceipts` failed once, raced, on starved cores. A gateway gives a look-up 2 s, and this one must check a chain of seals.
+With 24 runs at once on one core the look-up took up to 1.8 s. With 50, six runs failed with that very message, each after more than 2 s. So the gateway answered rightly. The test is unchanged, and still depends on real time.
