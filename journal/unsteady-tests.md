@@ -66,3 +66,7 @@ Sending unchecked would double a trade after a disk image. So the controller now
 
 `TestAFalsePastCommitteeDoesNotShutOutTrueReceipts` failed once, raced, on starved cores. A gateway gives a look-up 2 s, and this one must check a chain of seals.
 With 24 runs at once on one core the look-up took up to 1.8 s. With 50, six runs failed with that very message, each after more than 2 s. So the gateway answered rightly. The test is unchanged, and still depends on real time.
+
+## A race at a gateway's stop
+
+The race detector failed `TestReadsThatWaitForArchivesHoldUpNoRecentOne` once. Since cb8940e0 a read starts the feeding of dealers, which joined the gateway's wait group while its stop was waiting on that. Feeding now ends with its epoch's context alone. The failure was not made to repeat.

@@ -33,11 +33,12 @@ func (g *gateway) feedDealers() {
 	}
 	for _, d := range e.dealers {
 		if d.feeding.CompareAndSwap(false, true) {
-			g.running.Go(func() {
+			// It ends with the epoch. A member's call can come here during a stop, when it is too late to join g.running.
+			go func() {
 				defer d.feeding.Store(false)
 				g.feed(e.ctx, d.Node)
 				follow.Sleep(e.ctx, tipOfferGap)
-			})
+			}()
 		}
 	}
 }
