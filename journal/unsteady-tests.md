@@ -69,4 +69,4 @@ With 24 runs at once on one core the look-up took up to 1.8 s. With 50, six runs
 
 ## A race at a gateway's stop
 
-The race detector failed `TestReadsThatWaitForArchivesHoldUpNoRecentOne`. Since cb8940e0 a read starts the feeding of dealers, which joined the gateway's wait group while its stop was waiting on that. Feeding now ends with its epoch's context alone. It failed again in a second run of the whole stage before the fix. After the fix it passed five times alone, and the stage was not run again.
+That was a fault of the system, [bug 720](bugs/720-a-read-raced-the-gateways-stop.md).
