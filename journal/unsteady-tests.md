@@ -70,3 +70,8 @@ With 24 runs at once on one core the look-up took up to 1.8 s. With 50, six runs
 ## A race at a gateway's stop
 
 That was a fault of the system, [bug 720](bugs/720-a-read-raced-the-gateways-stop.md).
+
+## Members without a roster
+
+`make test-one-machine` failed at 2d249525: its own members saved nothing in 1,400 tries each. Since the lab gives each member its own roster file, the profile that the harness copies names one that the harness did not copy.
+The command said so, but the harness kept no error. It now hands the roster out, with every limit unchanged, and the next run passed.

@@ -52,7 +52,8 @@ def admit(sealed: str, cluster: str) -> None:
         done
         {sealed} authority propose admit-member {ledger} --out p.json *.card
         for k in 0 1; do {sealed} authority sign {ledger} --key authority/key$k p.json; done
-        {sealed} authority apply {ledger} p.json; rm *.card p.json""", cwd=cluster)
+        {sealed} authority apply {ledger} p.json; rm *.card p.json
+        for m in ours/*; do cp roster.json $m/; done""", cwd=cluster)
 
 
 def boot(spawn: Callable[[str], subprocess.Popen[bytes]], lab: str, cluster: str, host: str, data: str, workload: Any) -> None:
