@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // A stallingDisk is shared by all nodes, and lets syncs through only for a moment every 0.25 to 0.75 s, as tools/stalling_disk.py does.
@@ -91,5 +92,31 @@ func TestASiegeOnSlowDisksLeavesNoBacklog(t *testing.T) {
 		if drain > 30*time.Second {
 			t.Error("the load left a backlog")
 		}
+	})
+}
+
+// The test above meets this whenever its handover closes before the last trade is saved.
+func TestANewCommitteeVotesSoonOnAStallingDisk(t *testing.T) {
+	knownbug.Fails(t, 721, `the first trade of the new committee took`, func(t *testing.T) {
+		var disk stallingDisk
+		Run(t, Options{Seats: 4, Writing: disk.writing}, func(t *testing.T, c *Cluster) {
+			r := newHandoverRig(t, c)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go disk.stall(ctx)
+			timed := func() time.Duration {
+				began := time.Now()
+				must(t, r.save(5*time.Minute))
+				return time.Since(began)
+			}
+			usual, epoch := timed(), r.furthest().Status().Epoch
+			r.callRound()
+			if !r.within(5*time.Minute, func() bool { return r.furthest().Status().Epoch > epoch }) {
+				t.Fatal("the handover did not close")
+			}
+			if first := timed(); first > usual+5*time.Second {
+				t.Errorf("the first trade of the new committee took %v, and an earlier one %v", first, usual)
+			}
+		})
 	})
 }
