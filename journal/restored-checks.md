@@ -92,3 +92,16 @@ These were run again on three shared cores.
 | Gaps | The ordering tests have heirs, above. 19 promises still had [no rule](check-of-daceb98.md) at daceb98. The other two gaps were not looked at |
 
 One more test failed meanwhile. `TestAnErasureGoesBeforeTheNewTerm` held up every sync whose path had the word `secrets`, so it hung under a temporary folder of such a name. It now goes by the file's own name, which a second model found no weaker.
+
+## A second reading of four heirs
+
+A model that wrote none of them compared each with the test that it replaced.
+
+| Heir | Verdict |
+|---|---|
+| `TestDealersDoNotWaitForABlockThatAReadOnlyDealerHasDropped` | Stricter for bug 235: it always runs, and failed three times of three without the fix. It has crashes, but no loss of power. |
+| `TestEveryRunChecksEveryLine` | Stricter. It drops the bound on reading, which the fix gives up on purpose. |
+| `TestWhenANoteGoesToEveryDealer` | **Not as strict.** Every first repeat went to all dealers, and by design most no longer do. Repeats in a dealing have no case. |
+| `TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown` | **Not as strict,** since bug 317's fix costs one call. It also passed if a steady sender paid a proof each second. `TestASteadySenderLearnsOfTheRosterFromItsReceipts` now fails for that. |
+
+It found `TestNoAttemptTimesOutWhileEveryGatewayIsSlow` sound, though that excuses the last 20 s of its load where 5 would do.
