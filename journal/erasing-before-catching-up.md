@@ -23,8 +23,8 @@ is not enough. The first block of e + 1 then shows that a quorum has the closing
 A winner that never computed its share has nothing to check against. It walks by seals, as a client does, until it
 has caught up once, and later once it has lagged for 15 s or a write hangs.
 
-A tester showed that both requests need an archive once the epoch is long over. So a node that has not caught up since its
-start also erases when 22 nodes, and most of those that answer, each prove a committee of e + 2 or later. That rests on the chain key. Its thief has the vault key
+A tester showed that the first block needs an archive once the epoch is long over. The seal that closed e + 1 [now serves instead](bugs/630-erasure-needs-an-archive.md).
+An earlier remedy stays, since it spares a winner with no share a long walk. A node that has not caught up since its start also erases when 22 nodes, and most of those that answer, each prove a committee of e + 2 or later. That rests on the chain key. Its thief has the vault key
 already, and must now also answer at 22 addresses, to a node that is cut off from its peers. [Bug 625](bugs/625-a-liar-had-a-winners-keys-erased.md) has the liars that were tried.
 
 ## Where it runs

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -177,18 +176,16 @@ func TestADealerThatIsCutOffOnlyFromItsPeersErasesInTime(t *testing.T) {
 
 func TestAnExDealerThatReturnsWithoutARestartNeedsNoOldBlockToErase(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 630, `it keeps its old secrets for a minute after its return`, func(t *testing.T) {
-		var archived atomic.Bool
-		Run(t, Options{Seats: 4, Wrap: withoutOldBlocks(&archived)}, func(t *testing.T, c *Cluster) {
-			r, away := newHandoverRig(t, c), c.Nodes()[0]
-			heal := c.Network.Cut(func(from, to netip.Addr) bool { return from == away.IP || to == away.IP })
-			r.reachEpoch(3)
-			archived.Store(true)
-			heal()
-			if !r.within(time.Minute, func() bool { return !r.keeps(away, 1) }) {
-				t.Error("it keeps its old secrets for a minute after its return")
-			}
-		})
+	var archived atomic.Bool
+	Run(t, Options{Seats: 4, Wrap: withoutOldBlocks(&archived)}, func(t *testing.T, c *Cluster) {
+		r, away := newHandoverRig(t, c), c.Nodes()[0]
+		heal := c.Network.Cut(func(from, to netip.Addr) bool { return from == away.IP || to == away.IP })
+		r.reachEpoch(3)
+		archived.Store(true)
+		heal()
+		if !r.within(time.Minute, func() bool { return !r.keeps(away, 1) }) {
+			t.Error("it keeps its old secrets for a minute after its return")
+		}
 	})
 }
 

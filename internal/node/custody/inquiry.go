@@ -166,6 +166,9 @@ func (q *inquiry) ask(from remote.Node) error {
 		}
 		q.next.Store(next)
 	}
+	if status.Epoch > next.Epoch && q.hasClosed(ctx, from, next.Committee) {
+		return nil
+	}
 	closed := ledger.Chain{Ledger: g.ID(), Committee: next.Committee, Tip: next.Proof.Last().Header}
 	first, err := from.Block(ctx, closed.Tip.Height+1)
 	if err != nil {
@@ -174,9 +177,20 @@ func (q *inquiry) ask(from remote.Node) error {
 	return closed.Check(first)
 }
 
-// longOver needs no old block, which may be in archives that are away. It reports whether a threshold of nodes, and most of
-// those that have answered, have now proven a committee beyond the next. That rests on the chain key alone, so its
-// thief must also outnumber the honest nodes that are in reach.
+// hasClosed reports whether a node shows the seal with which a proven committee closed its epoch. Every node keeps
+// that block on its disk, while the epoch's first may be in archives that are away.
+func (q *inquiry) hasClosed(ctx context.Context, from remote.Node, c *committee.Committee) bool {
+	steps, err := from.Steps(ctx, ledger.Stretch{From: c.Epoch, To: c.Epoch + 1})
+	if err != nil || len(*steps) == 0 {
+		return false
+	}
+	closing := &(*steps)[0]
+	return closing.Header.Verify(q.sentry.c.Genesis.ID(), c, &closing.Seal) == nil
+}
+
+// longOver needs no proof of the next committee, which a node with no share has only after a long walk. It reports whether a
+// threshold of nodes, and most of those that have answered, have now proven a committee beyond the next. That rests on the
+// chain key alone, so its thief must also outnumber the honest nodes that are in reach.
 func (q *inquiry) longOver(ctx context.Context, from remote.Node) bool {
 	g := q.sentry.c.Genesis
 	if proved, _ := q.witnesses.Load(from.Addr.Address); proved == true || !q.isListed(from.Addr.Address) {

@@ -37,6 +37,7 @@ type story struct {
 	claims    remote.StatusReply
 	forged    map[uint64]*ledger.ProvenCommittee // by the epoch that is asked for
 	block     *ledger.Block                      // served for any height; nil if there is none
+	closing   *ledger.Block                      // if set, it is said to have closed the epoch after the winner's
 	overshoot bool                               // every page leads to the sitting committee, whichever was asked for
 	voters    []sign.PublicKey                   // the voting keys that the teller holds
 }
@@ -65,6 +66,11 @@ func (n toldNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 	case m == remote.Block:
 		return wire.Marshal(s.block), nil
 	case m == remote.Steps && wire.Unmarshal(request, &stretch) == nil:
+		if s.closing != nil && stretch.From == won+1 {
+			steps, _ := ledger.StepsOf(stretch, n.Genesis.Founders(), func(epoch uint64) (*ledger.Block, error) { return n.Closing(epoch), nil })
+			steps[0].Header, steps[0].Seal = s.closing.Header, s.closing.Seal
+			return wire.Marshal(&steps), nil
+		}
 		if s.overshoot || stretch.To > s.sits {
 			request = wire.Marshal(&ledger.Stretch{From: stretch.From, To: s.sits - 1})
 		}
@@ -142,12 +148,15 @@ func TestNoLiarHasALaggingWinnersKeysErased(t *testing.T) {
 		erased bool
 	}{
 		"the next committee has truly sealed a block": {story{sits: won + 1, claims: ahead(won + 1), block: w.firstBlock(won + 1)}, true},
+		"the next committee has truly closed":         {story{sits: won + 1, claims: ahead(won + 2), closing: w.Closing(won + 1)}, true},
 		"a threshold says that the attempt lapsed":    {story{sits: won - 1, claims: lapsed, voters: dealers[:3]}, true},
 
 		"a bare claim to be ahead":              {story: story{sits: won, claims: ahead(won + 9), block: w.firstBlock(won)}},
 		"a closing with no block after it":      {story: story{sits: won + 1, claims: ahead(won + 1), block: w.Closing(won)}},
 		"a closing and a false block":           {story: story{sits: won + 1, claims: ahead(won + 1), block: falseBlock}},
 		"f dealers say that the attempt lapsed": {story: story{sits: won, claims: lapsed, voters: dealers[:2]}},
+		"a forged closing of the next epoch":    {story: story{sits: won + 1, claims: ahead(won + 2), closing: falseBlock}},
+		"its own closing for the next epoch's":  {story: story{sits: won + 1, claims: ahead(won + 2), closing: w.Closing(won)}},
 		"a forged next committee":               {story: story{sits: won, claims: ahead(won + 1), forged: committees{won + 1: falseNext}, block: falseBlock}},
 		"a forged committee without the winner": {story: story{sits: won, claims: ahead(won), forged: committees{won: w.Forge(won)}}},
 		"the same behind a page that overshoots": {story: story{
@@ -185,6 +194,20 @@ func TestAForgedCommitteePutsOffNoErasure(t *testing.T) {
 			return lie
 		}
 		return honest
+	}) {
+		t.Error("it keeps the keys of an epoch that is over")
+	}
+}
+
+// Nobody has an old block, as when the archives are down, and so the nodes that were away with the winner stay behind.
+func TestNodesThatLagTogetherPutOffNoErasure(t *testing.T) {
+	w := newWinner(t)
+	level := w.seen.Committee.Seats[1].Address
+	if w.keeps(t, func(address string) story {
+		if address == level {
+			return story{sits: won + 2, claims: ahead(won + 2)}
+		}
+		return story{sits: won, claims: ahead(won)}
 	}) {
 		t.Error("it keeps the keys of an epoch that is over")
 	}
