@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -75,6 +77,38 @@ func awaitFile(ctx context.Context, t *testing.T, path string, present bool) {
 		}
 	}
 	t.Fatalf("%s never came to be present: %v", path, present)
+}
+
+func TestANodeThatFailsLogsNothingButJSON(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1})
+	check(t, err)
+	defer cluster.Close()
+	p := cluster.Nodes()[0]
+	check(t, os.RemoveAll(cluster.DataDir(p)))
+	check(t, os.MkdirAll(filepath.Dir(cluster.DataDir(p)), 0o700))
+	check(t, os.WriteFile(cluster.DataDir(p), nil, 0o600))
+
+	node := exec.CommandContext(ctx, "sealed", "node", "--config", cluster.ConfigPath(p))
+	log, err := node.CombinedOutput()
+	if node.ProcessState.ExitCode() != 1 {
+		t.Fatalf("it ended with %v: %s", err, log)
+	}
+	var cause string
+	for line := range bytes.Lines(log) {
+		var entry struct{ Level, Msg, Error string }
+		if json.Unmarshal(line, &entry) != nil {
+			t.Errorf("not JSON: %s", line)
+		}
+		if entry.Level == "ERROR" && entry.Msg == "stopped" {
+			cause = entry.Error
+		}
+	}
+	if cause == "" {
+		t.Errorf("it does not say why it stopped: %s", log)
+	}
 }
 
 func TestADaemonThatFailsExitsThoughItsLogIsNotRead(t *testing.T) {

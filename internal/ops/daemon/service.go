@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"tidewater.example/sealed/internal/base/logqueue"
+	"tidewater.example/sealed/internal/ops/cli"
 )
 
 // RunService gives a program that is neither a node nor a gateway their kind of log, and their monitor
@@ -28,9 +29,9 @@ func RunService(ctx context.Context, o Options, monitor string, ready func(conte
 	defer stop()
 	go outliveHangups(watching, o.reload, log)
 	err := serve(log, metrics)
-	if ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil {
 		log.Error("stopped", "error", err)
-		return err
+		return cli.Logged(err)
 	}
 	log.Info("stopped")
 	return nil
