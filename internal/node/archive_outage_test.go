@@ -5,6 +5,9 @@ package node_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/storage/archive"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 type downArchive struct{ archive.Archive }
@@ -71,4 +75,35 @@ func TestADealerThatWasAwayReturnsWhileTheOthersArchivesAreDown(t *testing.T) {
 		return s.CaughtUp
 	})
 	r.until(away, "held its columns", (*remote.StatusReply).Stocked)
+}
+
+// A quorum that says so has a batch listed for a write-off, and left out of refills.
+func TestABareMountPointIsNoEvidenceThatAColumnIsGone(t *testing.T) {
+	r := newJoinRig(t)
+	r.fill(2)
+	p := r.Nodes()[2]
+	reply, err := r.Remote(p).Blocks(r.ctx, remote.BlocksRequest{Position: 1})
+	ok(t, err)
+	id := reply.Blocks[0].Body.Entries[0].Certificate.Batch
+
+	// After a join none of the columns lingers in its log.
+	r.stop(p)
+	r.wipe(p)
+	r.start(p)
+	r.until(p, "returned", (*remote.StatusReply).Stocked)
+	r.stop(r.Nodes()...)
+	folder := filepath.Join(r.archives, p.Name)
+	ok(t, os.RemoveAll(folder))
+	r.start(p)
+	asked := remote.Node{Network: r.impersonate(r.gateways()[0], peer.Options{}), Addr: r.Remote(p).Addr}
+	r.until(p, "started", func(s *remote.StatusReply) bool { return s.Height > 0 })
+	const notHeld = "does not hold that"
+	if _, err := asked.Columns(r.ctx, id); err == nil || strings.Contains(err.Error(), notHeld) {
+		t.Errorf("with no label it answers %v", err)
+	}
+	_, err = archive.CreateFolder(disk.OS, folder)
+	ok(t, err)
+	if _, err := asked.Columns(r.ctx, id); err == nil || !strings.Contains(err.Error(), notHeld) {
+		t.Errorf("with a label it answers %v", err)
+	}
 }

@@ -103,7 +103,7 @@ func fromArchive[T any](p past, read func() (T, error)) (none T, _ error) {
 	if !errors.Is(p.ctx.Err(), context.Canceled) {
 		p.metrics.coldAlarms.Do(func() { p.Log.Warn("could not read old history from the archive", "error", err) })
 	}
-	if p.ctx.Err() == nil && !errors.Is(err, cold.ErrUnreachable) {
+	if p.ctx.Err() == nil && !errors.Is(err, cold.ErrUnreachable) && !p.cold.MayBeUnmounted(p.ctx) {
 		return none, errArchiveLacks
 	}
 	return none, errArchiveFails

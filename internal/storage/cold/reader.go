@@ -100,6 +100,14 @@ func (r *Reader) Without(away map[*Site]bool) *Reader {
 	}
 }
 
+// MayBeUnmounted reports whether one of the archives is a folder that shows no label. What that lacks may return with its mount.
+func (r *Reader) MayBeUnmounted(ctx context.Context) bool {
+	return slices.ContainsFunc(r.Sites, func(s *Site) bool {
+		folder, is := s.Archive.(*archive.Folder)
+		return is && folder.CheckKeeps(ctx) != nil
+	})
+}
+
 // TakeDoubts returns the files of which reads have found no good copy since the last call.
 func (r *Reader) TakeDoubts() map[File]bool {
 	r.mu.Lock()
