@@ -1,11 +1,17 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
@@ -15,6 +21,9 @@ import (
 
 // spareRefills is how many batches' spares are fetched at once. One gateway may cause twice as many searches.
 const spareRefills = searchesPerGateway / 2
+
+// roomWait is how long the other dealers have to say whether their disks are full.
+const roomWait = 2 * time.Second
 
 // refillSpares ends a node's debt of spares.
 func (bf *backfill) refillSpares() {
@@ -35,7 +44,7 @@ func (bf *backfill) refillSpares() {
 
 // refillSpares goes back from the tip through this round and the last, and stops at the cap or at a failure.
 func (t *term) refillSpares(v *view) error {
-	dl, present := t.dealer, t.reaches()
+	dl, present := t.dealer, t.storing()
 	present.Add(v.seat)
 	searches, ctx := errgroup.WithContext(t.ctx)
 	searches.SetLimit(spareRefills)
@@ -59,6 +68,31 @@ func (t *term) refillSpares(v *view) error {
 		}
 	}
 	return searches.Wait()
+}
+
+// storing returns the seats that are Up, but for those that say that their disks are full. Such a dealer keeps
+// its links, and may lack as much as one that is away. A late answer counts as room, so slowness causes no fetch.
+func (t *term) storing() (seats quorum.Seats) {
+	ctx, cancel := context.WithTimeout(peer.WithMaxReply(t.ctx, catchup.MaxStatus), roomWait)
+	defer cancel()
+	up, full := t.reaches(), make([]bool, len(t.dealers))
+	var calls sync.WaitGroup
+	for seat := range up.Each() {
+		if seat == t.keys.Seat {
+			continue
+		}
+		calls.Go(func() {
+			s, err := t.dealers[seat].Status(ctx, remote.StatusRequest{Brief: true})
+			full[seat] = err == nil && s.Full
+		})
+	}
+	calls.Wait()
+	for seat := range up.Each() {
+		if !full[seat] {
+			seats.Add(seat)
+		}
+	}
+	return seats
 }
 
 // refillSparesOf fetches from the seats that are present what it takes to answer for all that are not known to hold a batch.

@@ -94,6 +94,28 @@ func TestWipedDealersAnswerForOneThatWasAway(t *testing.T) {
 	})
 }
 
+// The full dealer keeps its links, and stores nothing.
+func TestWipedDealersAnswerForOneWhoseDiskIsFull(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		must(t, r.save(time.Minute))
+		restartFull(nodes[0])
+		r.require("its restart", func() bool { return nodes[0].Status().Full })
+		must(t, r.save(time.Minute))
+		must(t, r.saveLarge(1))
+		for _, p := range nodes[1:3] {
+			p.Wipe()
+			p.Start()
+			r.require("its return", func() bool { return isReady(p) && p.Status().Voting })
+		}
+		nodes[0].Crash()
+		nodes[0].Full.Store(false)
+		r.mustServe(nodes[:3]...)
+		must(t, r.read(r.trades[1], time.Minute))
+	})
+}
+
 // lostDeliveries is a network on which batches do not reach some dealers.
 type lostDeliveries struct {
 	peer.Network
