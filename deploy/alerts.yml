@@ -22,7 +22,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has been replaced, or is not at its listed address.", runbook: Unlisted node}
       - alert: SealedBuildTooOld
-        expr: sealed_protocol_supported < scalar(max(sealed_node_protocol_allowed))
+        # Version 3 binds no gateway.
+        expr: sealed_protocol_supported < scalar(max(sealed_node_protocol_allowed)) unless (sealed_protocol_supported == 2 and sealed_gateway_ready and on () max(sealed_node_protocol_allowed) == 3)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} lacks a version of the protocol that the authority has allowed, and stops when that comes in.", runbook: Upgrade}
       - alert: SealedNodeBehind

@@ -43,6 +43,21 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{instance="older"}', value: 1}]
 
+  # Version 3 does not bind a gateway, but a later one does.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_protocol_allowed{instance="node"}', values: 3x4 4x4}
+      - {series: 'sealed_protocol_supported{instance="node"}', values: 2x9}
+      - {series: 'sealed_protocol_supported{instance="gateway"}', values: 2x9}
+      - {series: 'sealed_gateway_ready{instance="gateway"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedBuildTooOld", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{instance="node"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SealedBuildTooOld", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{instance="node"}', value: 1}, {labels: '{instance="gateway"}', value: 1}]
+
   # A standby that stands in for its dealer always lacks the latest columns.
   - interval: 1m
     input_series:

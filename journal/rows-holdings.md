@@ -38,10 +38,10 @@ Each row was listed at e4252846 or by a tester, all models, and was judged on th
 | A refill fills the disk beneath a mount point (225) | Fixed before | The tester's case passes. |
 | Queued copies are rebuilt (261) | Open | No new attempt. It needs `make test-narrow`, and more cores than were free. |
 | A slow node drags out `audit`, and a flood stops it (84) | A limit, and bug 69 | By reading, a silent node ends the audit with `unavailable`. Not run. |
-| A search that heard no quorum, or an unmounted archive's "not held", counts towards giving a volume up | A tester's lead, not run | By reading, it can list healthy trades as stuck, and excuses a node only from those that the authority has written off. |
-| An archive loses a few files under a running node, which stays ready | A tester's lead, not run | One volume is probed every 10 s, and the scrub reads the rest. |
-| A node of e4252846 that lacks columns lets its mate retire | A tester's lead, not run | By reading it is so, as it was in that build. |
-| `SealedBuildTooOld` pages for gateways of e4252846 once version 3 is allowed | A tester's lead, not run | By reading it is so, though they work. The changelog upgrades them first. |
+| A search that heard no quorum, or an unmounted archive's "not held", counts towards giving a volume up | Fixed as [704](bugs/704-a-bare-mount-point-was-evidence.md) | By reading, a search that heard no quorum lists no batch. It excuses a node only from a volume that the authority has written off whole, and the node goes on searching. |
+| An archive loses a few files under a running node, which stays ready | No loss | One file of 21 volumes was removed. The node stayed ready for 40 s, until a probe met it, and then put it back. All 200 trades were read. With a long history only the weekly scrub finds it, as P27 allows. |
+| A node of e4252846 that lacks columns lets its mate retire | Fixed as [702](bugs/702-an-earlier-node-let-its-mate-retire.md) | |
+| `SealedBuildTooOld` pages for gateways of e4252846 once version 3 is allowed | Fixed as [703](bugs/703-a-page-for-a-gateway-that-works.md) | |
 | A ledger of an unreleased build does not open | As meant (404) | The refusal names the cause and the remedy. |
 
 ## Should a node be ready beside a loss that nobody can mend?

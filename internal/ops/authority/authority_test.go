@@ -377,6 +377,19 @@ func TestHoldersAreShownEveryFieldThatTheySign(t *testing.T) {
 	}
 }
 
+func TestHoldersAreToldThatVersion3TakesEffectAtOnce(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	p := proposal(l, AllowVersion, 0)
+	p.Protocol = committee.UrgentVersion
+	plan, err := p.Plan(l.Genesis, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if shown := plan.String(); !strings.Contains(shown, "at once") || strings.Contains(shown, "Every node, gateway and member") {
+		t.Errorf("the holders are told:\n%s", shown)
+	}
+}
+
 // A holder cannot tell a newcomer's key or address from the writer's own, so the operator must have signed them.
 func TestHoldersSignOnlyANewcomerThatItsOperatorListed(t *testing.T) {
 	l := ledgertest.New(t, 4)

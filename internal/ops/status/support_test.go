@@ -21,6 +21,24 @@ func (n uniformNetwork) Call(context.Context, peer.Addr, peer.Method, []byte) ([
 	return wire.Marshal(&n.status), nil
 }
 
+// A dealer that has been replaced is in no pool, and keeps its seat until the next handover.
+func TestUrgentRenewalsAreNotAllowedBesideAnEarlierDealerThatWasReplaced(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	for _, c := range []struct {
+		says    remote.StatusReply
+		allowed bool
+	}{
+		{remote.StatusReply{Ledger: l.Genesis.ID(), Supports: 2}, false},
+		{remote.StatusReply{Ledger: l.Genesis.ID(), Supports: 3}, true},
+		{remote.StatusReply{}, true}, // it may have been replaced because it is gone
+	} {
+		o := &Observer{Genesis: l.Genesis, links: uniformNetwork{status: c.says}, verifier: ledger.NewVerifier(l.Genesis)}
+		if err := o.CheckAllowing(t.Context(), 3, nil, l.State.Committee); (err == nil) != c.allowed {
+			t.Errorf("beside dealers that support %d: %v", c.says.Supports, err)
+		}
+	}
+}
+
 func TestUrgentRenewalsAreNotAllowedBesideAnEarlierNode(t *testing.T) {
 	l := ledgertest.New(t, 4)
 	for _, c := range []struct{ supported, allowed uint32 }{{2, 2}, {2, 3}, {3, 3}} {
