@@ -250,6 +250,9 @@ func checkReady(status *remote.StatusReply) error {
 	if status.Dealer && !status.Vault {
 		return errors.New("it has a seat, but no share of the vault key")
 	}
+	if status.Dealer && !status.Voting {
+		return errors.New("it has a seat, but does not vote yet")
+	}
 	return nil
 }
 

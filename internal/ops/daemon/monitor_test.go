@@ -36,6 +36,15 @@ func TestADealerWithNoVaultShareIsNotReady(t *testing.T) {
 	}
 }
 
+// A wiped dealer abstains for two blocks, and ordering stops for good if over f do so at once.
+func TestADealerThatDoesNotVoteIsNotReady(t *testing.T) {
+	for _, voting := range []bool{false, true} {
+		if err := checkReady(&remote.StatusReply{CaughtUp: true, Dealer: true, Voting: voting, Vault: true}); (err == nil) != voting {
+			t.Errorf("it votes: %v, and the verdict is %v", voting, err)
+		}
+	}
+}
+
 func TestMonitor(t *testing.T) {
 	const here, elsewhere = "127.0.0.1:1", "192.0.2.1:1"
 	for _, c := range []struct {
