@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -25,6 +26,8 @@ const (
 	keyShareKind segment.Kind = 1
 )
 
+var errKeyDropped = fmt.Errorf("key shares: %w", fs.ErrClosed)
+
 // KeyShares keeps a dealer's key shares of one epoch, each batch's encrypted
 // apart. Deleting a file does not erase it, so what destroys the shares is
 // forgetting the key. It is safe for concurrent use, and a failed write or sync
@@ -35,8 +38,10 @@ type KeyShares struct {
 	log  *segment.Log
 	loss segment.Loss
 
+	// aead is nil once closed. No call may keep it across a read or a write, which can hang.
+	aead atomic.Pointer[cipher.AEAD]
+
 	mu      sync.RWMutex
-	aead    cipher.AEAD // nil once closed
 	records hints
 
 	viewing sync.Mutex // taken after mu
@@ -56,9 +61,11 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	dir = fsys.PathJoin(dir, epochPrefix+strconv.FormatUint(epoch, 10))
 	k := &KeyShares{fs: fsys, dir: dir, records: hints{seed: maphash.MakeSeed()}}
 	// Random nonces, because a counter would repeat on a disk that was rolled back.
-	if k.aead, err = cipher.NewGCMWithRandomNonce(block); err != nil {
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
 		return nil, err
 	}
+	k.aead.Store(&aead)
 	if k.log, err = segment.Open(fsys, dir, segment.Marker(marker[:]), defaultLimits.segmentBytes); err != nil {
 		return nil, err
 	}
@@ -146,15 +153,30 @@ func (k *KeyShares) append(id batch.ID, next *held) error {
 	if !grew && err == nil {
 		return nil
 	}
+	k.viewing.Lock()
 	k.forget(func(other batch.ID) bool { return other == id })
-	plain := wire.Append(make([]byte, 0, 256+32*len(merged.shares)), merged)
-	defer clear(plain)
-	record := make([]byte, segment.HeaderSize, segment.HeaderSize+len(id)+len(plain)+k.aead.Overhead())
-	place, err := k.log.Append(keyShareKind, k.aead.Seal(append(record, id[:]...), nil, plain, id[:]))
+	k.viewing.Unlock()
+	record, err := k.seal(id, merged)
+	if err != nil {
+		return err
+	}
+	place, err := k.log.Append(keyShareKind, record)
 	if err == nil {
 		k.records.add(id, place)
 	}
 	return err
+}
+
+// seal returns the record of a batch's shares, with room for its header.
+func (k *KeyShares) seal(id batch.ID, h *held) ([]byte, error) {
+	aead := k.aead.Load()
+	if aead == nil {
+		return nil, errKeyDropped
+	}
+	plain := wire.Append(make([]byte, 0, 256+32*len(h.shares)), h)
+	defer clear(plain)
+	record := make([]byte, segment.HeaderSize, segment.HeaderSize+len(id)+len(plain)+(*aead).Overhead())
+	return (*aead).Seal(append(record, id[:]...), nil, plain, id[:]), nil
 }
 
 // Get returns a batch's shares, which are the caller's to erase, and which of
@@ -180,8 +202,8 @@ func (k *KeyShares) Get(id batch.ID) (refused batch.Bitmap, shares []group.Scala
 // get merges a batch's readable records. The newest usually has all that the others
 // do, but not if they could not be read when it was written.
 func (k *KeyShares) get(id batch.ID) (all *held, err error) {
-	if k.aead == nil {
-		return nil, fmt.Errorf("key shares: %w", fs.ErrClosed)
+	if k.aead.Load() == nil {
+		return nil, errKeyDropped
 	}
 	failure := ErrNotFound
 	for place := range k.records.newestFirst(id) {
@@ -219,8 +241,12 @@ func (k *KeyShares) open(id batch.ID, place segment.Place) (*held, error) {
 	if len(payload) < len(id) || batch.ID(payload) != id {
 		return nil, ErrNotFound
 	}
+	aead := k.aead.Load()
+	if aead == nil {
+		return nil, errKeyDropped
+	}
 	sealed := payload[len(id):]
-	plain, err := k.aead.Open(sealed[:0], nil, sealed, id[:])
+	plain, err := (*aead).Open(sealed[:0], nil, sealed, id[:])
 	defer clear(plain)
 	var h held
 	if err != nil || wire.Unmarshal(plain, &h) != nil {
@@ -244,17 +270,22 @@ func (k *KeyShares) Close() error {
 // Destroy closes the key shares and durably removes them. No sync comes before the removal.
 func (k *KeyShares) Destroy() error {
 	if !k.dropKey() {
-		return fmt.Errorf("key shares: %w", fs.ErrClosed)
+		return errKeyDropped
 	}
 	k.log.Doom()
 	return errors.Join(k.fs.RemoveAll(k.dir), k.log.Close(), disk.SyncDir(k.fs, k.fs.PathDir(k.dir)))
 }
 
+// dropKey erases first, and only then waits for the calls under way, since those may hang on the disk.
 func (k *KeyShares) dropKey() (had bool) {
+	had = k.aead.Swap(nil) != nil
+	k.viewing.Lock()
+	k.forget(func(batch.ID) bool { return true })
+	k.viewing.Unlock()
+
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	had, k.aead, k.records = k.aead != nil, nil, hints{}
-	k.forget(func(batch.ID) bool { return true })
+	k.records = hints{}
 	return had
 }
 

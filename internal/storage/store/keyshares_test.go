@@ -5,8 +5,11 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/base/wire/wiretest"
 	"tidewater.example/sealed/internal/crypto/group"
@@ -40,6 +43,37 @@ func holds(t *testing.T, k *KeyShares, n int) bool {
 		t.Fatalf("batch %d came back wrong: %v", n, err)
 	}
 	return err == nil
+}
+
+func TestAWriteThatHangsKeepsNeitherTheKeyNorDecryptedShares(t *testing.T) {
+	var hanging atomic.Bool
+	hung, thaw := make(chan struct{}), make(chan struct{})
+	k := openShares(t, disktest.Intercept(disktest.NewMem(), func(op, _ string, do func() error) error {
+		if op == "write" && hanging.Swap(false) {
+			close(hung)
+			<-thaw
+		}
+		return do()
+	}), 1)
+	must(t, k.Put(batchNumber(1), nil, sharesOf(1)))
+	must(t, k.View(batchNumber(1), func(batch.Bitmap, [][32]byte) {}))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(thaw)
+	hanging.Store(true)
+	calls.Go(func() { _ = k.Put(batchNumber(2), nil, sharesOf(2)) }) // its sync may come too late
+	<-hung
+	calls.Go(func() { _ = k.Destroy() })
+	keeps := func() bool {
+		k.viewing.Lock()
+		defer k.viewing.Unlock()
+		return k.aead.Load() != nil || len(k.opened) > 0
+	}
+	for began := time.Now(); keeps(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("they are kept for as long as the write hangs")
+		}
+	}
 }
 
 func TestKeySharesOnlyGrow(t *testing.T) {

@@ -29,6 +29,11 @@ func (k *KeyShares) View(id batch.ID, use func(refused batch.Bitmap, shares [][3
 			return err
 		}
 		k.viewing.Lock()
+		if k.aead.Load() == nil {
+			k.viewing.Unlock()
+			clear(h.shares)
+			return errKeyDropped
+		}
 		if len(k.opened) == maxOpened {
 			oldest := k.opened[0].id
 			k.forget(func(other batch.ID) bool { return other == oldest })
@@ -40,7 +45,7 @@ func (k *KeyShares) View(id batch.ID, use func(refused batch.Bitmap, shares [][3
 	return nil
 }
 
-// forget erases decrypted shares. The caller holds k.viewing, or k.mu for writing.
+// forget erases decrypted shares. The caller holds k.viewing.
 func (k *KeyShares) forget(stale func(batch.ID) bool) {
 	k.opened = slices.DeleteFunc(k.opened, func(o opened) bool {
 		if !stale(o.id) {
