@@ -95,7 +95,7 @@ func (o *Offer) Order(caller string) client.Order {
 
 // CheckAcceptable refuses, as Accept does, an offer that has expired or is not meant for the member
 // whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member,
-// or the outbox must look for an earlier acceptance.
+// or this machine's clock says that the offer has expired.
 func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error {
 	return CheckAcceptableAs(ctx, outbox, o, "")
 }
@@ -116,11 +116,17 @@ func CheckAcceptableAs(ctx context.Context, outbox *client.Outbox, o *Offer, cal
 		return refusal
 	}
 	// An earlier acceptance may have been saved in time, or under a former key, and then its outcome is the answer.
-	judge := outbox.LearnFate
-	if errors.Is(refusal, ErrExpiredOffer) {
-		judge = outbox.Expire // this clock may be fast, and then a call that is under way could still save the offer in time
+	if fate, err := outbox.LearnFate(ctx, o.Order(caller)); fate != client.Unsent {
+		return err
+	} else if !errors.Is(refusal, ErrExpiredOffer) {
+		return refusal
 	}
-	if fate, err := judge(ctx, o.Order(caller)); fate != client.Unsent {
+	// This clock may be fast. The ledger is asked for its time only now that it has answered, since Now waits out no outage.
+	if now, err := m.Now(ctx); err != nil || now.Before(o.Deadline()) {
+		return err
+	}
+	// Now may have gone by this clock all the same, and then a call that is under way could still save the offer in time.
+	if fate, err := outbox.Expire(ctx, o.Order(caller)); fate != client.Unsent {
 		return err
 	}
 	return refusal

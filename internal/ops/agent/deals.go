@@ -15,10 +15,10 @@ import (
 func (a *Agent) routeDeals(api huma.API) {
 	route(api, "POST /v1/offers", huma.Operation{
 		OperationID: "offer", Summary: "Sign an offer, to hand to the other party. It saves nothing", MaxBodyBytes: deal.MaxOffer,
-	}, timed(a.offer))
+	}, unqueued(a, a.offer))
 	route(api, "POST /v1/trades/{id}/cancellation", huma.Operation{
 		OperationID: "offer-to-cancel", Summary: "Sign an offer to cancel the deal that a trade accepted. It saves nothing",
-	}, timed(a.offerToCancel))
+	}, unqueued(a, a.offerToCancel))
 	route(api, "POST /v1/deals", huma.Operation{
 		OperationID: "accept", Summary: "Save the other party's offer of a deal, or of its cancellation", MaxBodyBytes: deal.MaxOffer, Responses: outcomes(api),
 	}, a.accept)
@@ -128,7 +128,9 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 		Body:        mustMarshal(offer), Caller: a.callerOf(offer.Reference(), in.Key),
 	}
 	if !a.queue.waits(r.Key) { // or else that entry's outcome is the answer
-		if err := a.unlessAwaitingDecree(deal.CheckAcceptableAs(checking, a.outbox, offer, r.Caller)); client.IsFinal(err) {
+		before := a.Roster()
+		refusal := deal.CheckAcceptableAs(checking, a.outbox, offer, r.Caller)
+		if err := a.unlessAwaitingDecree(before, refusal); client.IsFinal(err) {
 			return nil, err
 		}
 		if a.mayBeSaved(r.Key) {

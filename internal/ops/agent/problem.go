@@ -80,13 +80,19 @@ func problemWith(receipt *client.Receipt, err error) *Problem {
 	return &p
 }
 
+// unreadableBody is Huma's message for a body that ends early or is wrongly framed, for which it blames the server.
+const unreadableBody = "cannot read request body"
+
 // Huma has only this global by which to shape the errors of its own checks.
 func init() {
 	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
 		p := &Problem{Code: code.Malformed, Message: message}
-		if status == http.StatusRequestEntityTooLarge {
+		switch {
+		case status == http.StatusRequestEntityTooLarge:
 			p.Code = code.TooLarge
-		} else if status >= http.StatusInternalServerError {
+		case status == http.StatusRequestTimeout: // the caller may only have been paused, in a repeat of a saved trade
+			p.Code = code.Unavailable
+		case status >= http.StatusInternalServerError && message != unreadableBody:
 			p.Code = code.Internal
 		}
 		for _, cause := range causes {

@@ -41,6 +41,7 @@ type request struct {
 
 	Keyless bool   `json:"keyless,omitempty"` // the agent chose the trade's key
 	Caller  string `json:"caller,omitempty"`  // the bare Idempotency-Key of an acceptance
+	Strict  bool   `json:"strict,omitempty"`  // an oddly spelled key refuses the trade; false if an earlier build took it
 }
 
 func (r *request) content() string { return fingerprint([]any{r.Kind, r.To, r.Body}) }

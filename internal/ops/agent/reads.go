@@ -37,23 +37,23 @@ func (a *Agent) routeReads(api huma.API) {
 	route(api, "GET /v1/trades/{id}", huma.Operation{
 		OperationID: "read", Summary: "Rebuild a trade's bytes",
 		Responses: answering(map[string]*huma.MediaType{bytesType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}),
-	}, timed(a.read))
+	}, unqueued(a, a.read))
 	route(api, "GET /v1/trades/{id}/record", huma.Operation{
 		OperationID: "record", Summary: "Rebuild a trade, with its parties, its verdict and any deal's terms",
-	}, timed(a.record))
+	}, unqueued(a, a.record))
 	route(api, "GET /v1/trades/{id}/receipt", huma.Operation{
 		OperationID: "look-up", Summary: "Get the receipt of anyone's trade", Responses: answering(jsonOf[Receipt](api)),
-	}, timed(a.lookUp))
+	}, unqueued(a, a.lookUp))
 	route(api, "GET /v1/trades/{id}/disclosure", huma.Operation{
 		OperationID: "prove", Summary: "Get a proof of what one trade said, which anyone can check offline", Responses: answering(jsonOf[Disclosure](api)),
-	}, timed(a.prove))
+	}, unqueued(a, a.prove))
 	route(api, "POST /v1/verify", huma.Operation{
 		OperationID: "verify", Summary: "Check a disclosure", MaxBodyBytes: maxDisclosure,
-	}, timed(a.verify))
+	}, unqueued(a, a.verify))
 	describeBody[Disclosure](api, "/v1/verify")
 	route(api, "GET /v1/inbox", huma.Operation{
 		OperationID: "inbox", Summary: "List the member's trades from the office, each rebuilt from the ledger",
-	}, timed(a.inbox))
+	}, unqueued(a, a.inbox))
 	makeOneSidedOptional(api.OpenAPI().Components.Schemas)
 }
 

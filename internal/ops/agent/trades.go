@@ -78,7 +78,7 @@ type saveInput struct {
 }
 
 func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error) {
-	r := &request{OutboxEntry: OutboxEntry{Key: in.Key, Kind: kindTrade, To: in.To}, Body: in.RawBody, Keyless: in.Key == ""}
+	r := &request{OutboxEntry: OutboxEntry{Key: in.Key, Kind: kindTrade, To: in.To}, Body: in.RawBody, Keyless: in.Key == "", Strict: true}
 	if r.Keyless {
 		r.Key, err = a.chooseKey(r)
 	}
@@ -189,19 +189,21 @@ func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcom
 }
 
 func (a *Agent) send(ctx context.Context, r *request) (*client.Receipt, error) {
+	before := a.Roster()
 	receipt, err := a.sendByOutbox(ctx, r)
 	if receipt == nil {
-		err = a.unlessAwaitingDecree(err)
+		err = a.unlessAwaitingDecree(before, err)
 	}
 	return receipt, err
 }
 
 // unlessAwaitingDecree has a request wait while the member's new key is not admitted yet, which is no fault of the request.
-func (a *Agent) unlessAwaitingDecree(err error) error {
+// It goes by the roster from before the call that failed, since the decree may have come between the refusal and now.
+func (a *Agent) unlessAwaitingDecree(before *client.Roster, err error) error {
 	if !errors.Is(err, client.ErrUnknownMember) || len(a.member.Addresses()) == 1 {
 		return err
 	}
-	if _, admitted := a.Roster().ByKey(a.member.Address().Sign); admitted {
+	if _, admitted := before.ByKey(a.member.Address().Sign); admitted {
 		return err
 	}
 	return client.ErrUnavailable.Errorf("the member's new key is not admitted yet (%v)", err)
@@ -215,6 +217,10 @@ func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, 
 		return deal.AcceptAs(ctx, a.outbox, offer, r.Caller)
 	}
 	receipt, _, err := a.outbox.SubmitOrRepeat(ctx, order)
+	if !r.Strict && receipt == nil && client.IsFinal(err) && errors.Is(err, client.ErrMalformed) {
+		order.Typed = false // no other spelling has a trade, and e4252846 took any
+		receipt, _, err = a.outbox.SubmitOrRepeat(ctx, order)
+	}
 	return receipt, err
 }
 
