@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tidewater.example/sealed/client"
@@ -53,6 +56,27 @@ func TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone(t *testing.T) {
 		_, disclosure, err := o.Authored(within(t, ample), id)
 		if _, _, unproven := client.VerifyDisclosure(g.Genesis, disclosure); client.CodeOf(err) != want || (unproven == nil) != (want == "") {
 			t.Errorf("member %d gets %v, and its disclosure %v", seed, err, unproven)
+		}
+	}
+}
+
+func TestAnAgentOpensWhatAThiefHidFromItsMember(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	draft := g.saveWithSpoiledTag()
+	contact, _ := g.runOffice()
+	profile := g.install(1)
+	g.replaceKeysOf("ann", profile)
+	g.must(os.WriteFile(filepath.Join(profile, office.ContactFile), fmt.Appendf(nil, "address = %q\n", contact.Address), 0o600))
+	_, err := inbox(within(t, ample), office.New(g.member(2), contact)) // so the office has caught up
+	g.must(err)
+	call, path := g.serveAgent(profile), fmt.Sprint("/v1/trades/", draft.ID())
+	for operation, want := range map[string]int{
+		"GET " + path: 200, "GET " + path + "/record": 200, "GET " + path + "/disclosure": 200,
+		"POST " + path + "/cancellation": 400, // it was read, and holds no deal
+	} {
+		if status := call(operation, "", nil, nil); status != want {
+			t.Errorf("%s gets %d", operation, status)
 		}
 	}
 }

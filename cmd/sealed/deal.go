@@ -109,22 +109,11 @@ func (f idFlags) withTerms(ctx context.Context, do func(context.Context, *client
 		return code.Malformed.Errorf("that is a deal's ID; give the ID of the trade that accepted it, which its receipt and `sealed inbox` show")
 	}
 	return f.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
-		trade, err := f.read(ctx, member, id)
+		terms, err := f.reader(member).Terms(ctx, id)
 		if err != nil {
 			return err
 		}
-		roster, err := member.RosterFor(ctx, trade)
-		if err != nil {
-			return err
-		}
-		verdict, err := deal.Judge(trade, roster)
-		if err != nil {
-			return err
-		}
-		if verdict.Terms == nil {
-			return code.Malformed.Errorf("trade %v holds no deal; its kind is %s", id, verdict.Kind)
-		}
-		return do(ctx, member, verdict.Terms)
+		return do(ctx, member, terms)
 	})
 }
 

@@ -14,10 +14,7 @@ type proveCommand struct{ idFlags }
 
 func (c *proveCommand) Run(ctx context.Context) error {
 	return c.withID(ctx, func(ctx context.Context, member *client.Member, id client.ID) error {
-		disclosure, err := member.Prove(ctx, id)
-		if err != nil {
-			_, disclosure, err = c.unlessHidden(ctx, member, id, err)
-		}
+		disclosure, err := c.reader(member).Prove(ctx, id)
 		if err == nil {
 			_, err = fmt.Printf("%s\n", disclosure)
 		}

@@ -10,8 +10,8 @@
 
 **Fix.** The inbox is fixed. It asks the office for the trade's disclosure, with a signature by the key that signed the trade, and verifies it. Marking the entry unreadable on the office's word was rejected, since an office could then forge entries.
 
-Once the member has replaced a key, the commands `read`, `prove` and `deal cancel` ask the office in the same way.
+Once the member has replaced a key, the commands `read`, `prove` and `deal cancel` ask the office in the same way, and so does the agent. With 8 reads at once, 3 of 60 were still `not_authorized`, since the office takes few calls of one member. Those are now `overloaded`.
 
-**Left.** `find`, the agent's reads and `Member.Read` do not use the office. A grant's holder can `prove` the trade, and `settlement` can void it. A full cure has the author prove its tag to every reader, which changes the format of a trade.
+**Left.** `find` and `Member.Read` do not use the office, and while it is down the others say `not_authorized` too. A grant's holder can `prove` the trade, and `settlement` can void it. A full cure has the author prove its tag to every reader, which changes the format of a trade.
 
-**Test.** `TestAnInboxHasWhatAThiefHidFromItsMember` and `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` pass. `TestAMemberReadsWhatAThiefSignedWithItsKey` is expected to fail.
+**Test.** `TestAnInboxHasWhatAThiefHidFromItsMember`, `TestAnAgentOpensWhatAThiefHidFromItsMember` and `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` pass. `TestAMemberReadsWhatAThiefSignedWithItsKey` is expected to fail.

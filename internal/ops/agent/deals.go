@@ -94,13 +94,11 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 	offer, err := a.answers.once(offering{
 		operation: "cancel", key: in.Key, request: []any{in.ID, in.Expires.Unix()}, expires: in.Expires,
 		terms: func() (deal.Terms, error) {
-			_, verdict, err := deal.Read(ctx, a.member, in.ID)
+			terms, err := a.reader().Terms(ctx, in.ID)
 			if err != nil {
 				return deal.Terms{}, err
-			} else if verdict.Terms == nil {
-				return deal.Terms{}, client.ErrMalformed.Errorf("trade %v holds no deal; its kind is %s", in.ID, verdict.Kind)
 			}
-			return *verdict.Terms, nil
+			return *terms, nil
 		},
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
 			return deal.ProposeCancel(ctx, a.member, &terms, in.Expires)

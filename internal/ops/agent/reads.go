@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/ops/hidden"
 	"tidewater.example/sealed/office"
 )
 
@@ -76,8 +77,12 @@ type bytesReply struct {
 	Body        []byte `contentType:"application/octet-stream"`
 }
 
+func (a *Agent) reader() hidden.Reader {
+	return hidden.Reader{Member: a.member, Profile: a.options.Profile, Wait: leastLookup}
+}
+
 func (a *Agent) read(ctx context.Context, in *TradePath) (*bytesReply, error) {
-	trade, err := a.member.Read(ctx, in.ID)
+	trade, err := a.reader().Read(ctx, in.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +90,7 @@ func (a *Agent) read(ctx context.Context, in *TradePath) (*bytesReply, error) {
 }
 
 func (a *Agent) record(ctx context.Context, in *TradePath) (*reply[deal.Record], error) {
-	trade, verdict, err := deal.Read(ctx, a.member, in.ID)
+	trade, verdict, err := a.reader().Judge(ctx, in.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +103,7 @@ func (a *Agent) lookUp(ctx context.Context, in *TradePath) (*reply[any], error) 
 }
 
 func (a *Agent) prove(ctx context.Context, in *TradePath) (*reply[any], error) {
-	disclosure, err := a.member.Prove(ctx, in.ID)
+	disclosure, err := a.reader().Prove(ctx, in.ID)
 	return &reply[any]{json.RawMessage(disclosure)}, err
 }
 
