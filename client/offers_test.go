@@ -76,11 +76,17 @@ func TestAnAgentErasesTheTermsOfAnExpiredOffer(t *testing.T) {
 	})
 	time.Sleep(time.Until(first.Expires))
 	profile = g.backUp(profile)
+	records, _ := filepath.Glob(filepath.Join(profile, "agent", "keys", "*"))
+	lastWeek := time.Now().Add(-7 * 24 * time.Hour).Truncate(time.Second)
+	g.must(os.Chtimes(records[0], lastWeek, lastWeek))
 	call = g.serveAgent(profile)
 	repeatUntil(t, "the terms were erased", func() bool {
-		records, _ := filepath.Glob(filepath.Join(profile, "agent", "keys", "*"))
 		content, err := os.ReadFile(records[0])
 		return err == nil && !bytes.Contains(content, []byte("confidential"))
+	})
+	repeatUntil(t, "the file had its age again", func() bool {
+		info, err := os.Stat(records[0])
+		return err == nil && info.ModTime().Equal(lastWeek)
 	})
 	if call("POST /v1/offers", "k", request, &again); !reflect.DeepEqual(again, first) {
 		t.Errorf("the repeat gets %+v", again)

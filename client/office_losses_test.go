@@ -149,6 +149,31 @@ func TestAnOfficeThatWasFilledAgainPassesNoChangedPeriodForTheClosedOne(t *testi
 	}
 }
 
+// The backup lacks trade 1, which returned before the period was closed at position 1. The office that is restored from it has moved on before it asks again.
+func TestARestoredOfficeGivesNoCorrectionsForATradeThatWasBilled(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
+	b, err := books.Open(ctx, path, g.Genesis.ID())
+	g.must(err)
+	g.must(b.Follow(ctx, losingAll{m}))
+	g.Trade(1, 100)
+	g.must(b.Follow(ctx, endingNow{m}), b.RetryLost(ctx, m), b.Close())
+	contact, _ := g.runOfficeOn(path)
+	o, p := office.New(m, contact), someDay
+	for _, c := range []struct {
+		accounted uint64
+		whole     bool
+		want      error
+	}{{0, true, client.ErrWrittenOff}, {0, false, client.ErrWrittenOff}, {1, false, nil}} {
+		p.AsOf, p.AccountedFor, p.ClosedWhole = 1, c.accounted, c.whole
+		if summary, err := o.Review(ctx, p, nil); !errors.Is(err, c.want) || summary.Returned != 1 {
+			t.Errorf("for %+v, the corrections end with %+v and %v", c, summary, err)
+		}
+	}
+}
+
 // Trade 2 is written off and accounted for. It returns, and trade 3 is written off, so one trade is lost as before.
 func TestAnOldCountOfLostTradesHidesNoNewWriteOff(t *testing.T) {
 	t.Parallel()

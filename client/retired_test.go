@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,5 +136,30 @@ func TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey(t *testing.T) {
 		if receipt != nil || !errors.Is(err, client.ErrUnknownMember) {
 			t.Errorf("the trade was saved for a retired key, or gives %v", err)
 		}
+	})
+}
+
+// The first copy is lost on its way, and nothing tells the call so until its attempt has timed out.
+func TestASaveThatWaitsOutASilenceSendsNothingToARetiredKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 560, `saved for a retired key`, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			g, p := newSimulatedGrid(t)
+			p.expect(arrives, nil)
+			var sent atomic.Bool
+			p.set(vice{gate: func(ctx context.Context, procedure string) error {
+				if procedure == submits && !sent.Swap(true) {
+					g.replaceKeys("bob", newBob)
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}})
+			receipt, err := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author).Submit(t.Context(), counterparty, body)
+			if receipt != nil {
+				t.Error("the trade was saved for a retired key")
+			} else if !errors.Is(err, client.ErrUnknownMember) {
+				t.Errorf("the trade gives %v", err)
+			}
+		})
 	})
 }

@@ -125,12 +125,21 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 		return each(l)
 	})
 	if err == nil && summary.Lost > p.AccountedFor {
-		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists", summary.Lost)
+		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists%s", summary.Lost, summary.unlessRestored())
 	}
 	if err == nil {
 		err = cmp.Or(summary.checkAccounted(p, summary.Lost), summary.checkThrough(p, summary.LastLost))
 	}
 	return summary, err
+}
+
+// unlessRestored ends the complaint that too few trades are accounted for. An office that is restored from a backup takes trades
+// for late that had returned before the period was closed.
+func (s *Summary) unlessRestored() string {
+	if s.Returned == 0 {
+		return ""
+	}
+	return ". If the period was closed with fewer, do not raise --lost: the office was restored from an older backup, so start it on a later one, or on an empty database if none were lost"
 }
 
 // checkAccounted fails if the caller has accounted for trades that count. An office that was filled again does not know when they returned.
@@ -152,7 +161,7 @@ func (s *Summary) checkThrough(p Period, last uint64) error {
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
-// If a later trade is written off, the error is client.ErrWrittenOff, unless that and all other write-offs are accounted for.
+// The error is client.ErrWrittenOff unless all write-offs are accounted for, those at AsOf and later ones.
 // So it is if a trade was recovered at that very position, and the period does not say whether it was closed before.
 func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
 	_, err := c.Review(ctx, p, each)
@@ -171,6 +180,8 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 	case err != nil:
 	case summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor:
 		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists", summary.LostSince, summary.AsOf)
+	case summary.Lost > p.AccountedFor:
+		err = client.ErrWrittenOff.Errorf("these corrections are to a period that lacked %d written-off trades; give the number that you closed it with (--lost)%s", summary.Lost, summary.unlessRestored())
 	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
 		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
 	default:

@@ -1,6 +1,6 @@
 # 560. A `Save` that waited out an outage sent to a retired key
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, by reading.
 
@@ -10,6 +10,10 @@
 
 **Fix.** In both SDKs, once a gateway has failed the call promptly, each attempt needs word of the roster from the last second. Otherwise that word lasts a minute.
 
-**Cost.** In an outage, a `Ledger` proves the tip up to once a second, and in TypeScript each running call does. A call that is only slow, or shed, can still send to a key that was retired in that minute.
+**Cost.** In an outage, a `Ledger` proves the tip up to once a second, and in TypeScript each running call does.
 
-**Tests.** `TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey`, `TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage`.
+**Left.** A call that is only slow, or shed, can still send to a key that was retired in that minute. So can one whose gateway's machine drops packets, which looks the same. Another independent tester, a model, showed that on real processes, 20 s after the retirement. The trade binds nobody, but the old key reads it.
+
+**Tried.** Counting a timeout as an outage is one line, and makes the test below pass. It was not kept, since every timed-out retry of an overload would then prove the tip, which is the load that 317 removed. It was not measured in an overload.
+
+**Tests.** `TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey`, `TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage`. `TestASaveThatWaitsOutASilenceSendsNothingToARetiredKey` is expected to fail.

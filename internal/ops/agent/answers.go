@@ -97,7 +97,7 @@ func (s *answers) keepErasing(ctx context.Context) {
 			var a answer
 			if s.read(names[i], &a) == nil && a.Offer != nil && a.Request != "" && time.Now().After(a.Offer.Deadline()) {
 				a.Request, a.Offer.Terms = "", deal.Terms{Nonce: a.Offer.Nonce, Expires: a.Offer.Expires}
-				_ = s.replace(names[i], a)
+				_ = s.rewrite(names[i], a)
 			}
 		}
 		select {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -72,6 +73,18 @@ func (r records) create(name string, value any) error {
 
 func (r records) replace(name string, value any) error {
 	return plain.Replace(r.path(name), withChecksum(mustMarshal(value)))
+}
+
+// rewrite is replace for a record that keeps its age, by which users choose what to delete.
+func (r records) rewrite(name string, value any) error {
+	before, err := os.Stat(r.path(name))
+	if err != nil {
+		return err
+	}
+	if err := r.replace(name, value); err != nil {
+		return err
+	}
+	return os.Chtimes(r.path(name), time.Time{}, before.ModTime())
 }
 
 func (r records) read(name string, value any) error {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -104,9 +104,12 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error)
 	return outcomeOf(receipt, queued, err)
 }
 
-// checkEncoding refuses a compressed body, unless its key has a trade already. Some libraries name their charset in that header.
+// compression matches a Content-Encoding that names one. Some libraries name their charset in that header, or say "binary".
+var compression = regexp.MustCompile(`(?i)zip|deflate|compress|zlib|zstd|lz|xz|snappy|brotli|\b(br|dcb|dcz)\b`)
+
+// checkEncoding refuses a compressed body, unless its key has a trade already.
 func (a *Agent) checkEncoding(ctx context.Context, r *request, encoding string, until time.Time) error {
-	if slices.Contains([]string{"", "identity", "utf-8", "utf8"}, strings.ToLower(encoding)) || a.queue.waits(a.referenceOf(r.Key)) {
+	if !compression.MatchString(encoding) || a.queue.waits(a.referenceOf(r.Key)) {
 		return nil
 	}
 	if !r.Keyless {
