@@ -23,3 +23,4 @@ Each was tried, or read where it says so, after 17d051ca. All verdicts are a mod
 | The rest of 62: dribbling liars hold a reader that needs key shares | Only a read that cannot succeed | With 22 honest key shares, 21 liars caused no slow query. With 21 they caused 22, before the same failure. Ex-dealers alone were not tried. |
 | The rest of 131: a block from mid-epoch ends a command's walk | Not reproduced | In simulated time, 150 epochs behind, one node of four gave such a tip after 0, 1 or 2.95 s. Each survey reached the present. |
 | `--lost N` is only a count, so N recovered trades can hide N new write-offs | Not tried | By reading it is so, for a caller that keeps an old `--lost`. |
+| A CSV that e4252846 began has both `007` and `="007"` once it is resumed | A cost of [342](bugs/342-settled-names-become-numbers.md), not fixed | A tester showed it on processes. The changelog's step for parsers now says so. Refusing the file would stop a running settlement. Going on with bare names would keep 342 in it, and a merge of old and new shards would still mix them. |
