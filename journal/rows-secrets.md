@@ -57,3 +57,4 @@ All had three shared cores. The code was 06bf5d80, or that with bugs 625 to 631 
 | The testers' six first cases of secrets, and their controls | Before, and with 625 | All pass |
 | 400 heists | After | All pass |
 | `moving_attacker`, 22 dealers among 44 nodes | After, but for 631's second sync | No violation in 9 handovers, with 32 nodes taken over and reset. Secrets went within 0.92 s |
+| `moving_attacker`, 64 dealers among 128 nodes | 2d249525 | No violation, and all 4,794 trades saved. Secrets went within 2.1 s. On crowded cores, handovers paused for up to 8 s |
