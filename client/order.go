@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -47,6 +48,38 @@ func (o *Outbox) byName(ctx context.Context, given Order) *order {
 	return ord
 }
 
+func byAddress(reference string, to Address, body []byte) *order {
+	return &order{
+		Order:   Order{Reference: reference, Body: func(_, _ Address) ([]byte, error) { return body, nil }},
+		offline: true,
+		addresses: func(r *Roster) []Address {
+			if card, ok := r.ByKey(to.Sign); ok && card.Address == to {
+				return r.AddressesOf(card.Name)
+			}
+			return []Address{to}
+		},
+	}
+}
+
+// maxRosterWait bounds what the download of a roster delays a draft by.
+const maxRosterWait = time.Minute
+
+// learnAddresses fetches the roster in force if the one at hand lacks an address, since an order's ID follows from its holder's oldest.
+// It gives up in an outage, when the draft must still be kept. See journal/bugs/661-an-order-by-address-had-two-ids.md.
+func (o *Outbox) learnAddresses(ctx context.Context, to Address) {
+	m := o.member
+	if _, listed := m.ledger.Roster().ByKey(to.Sign); listed || !m.ledger.followsRoster() {
+		return
+	}
+	ctx, cancel := withinHalf(ctx, maxRosterWait)
+	defer cancel()
+	asking, stop := withinHalf(ctx, o.checkTime)
+	defer stop()
+	if tip, err := m.freshTip(asking); err == nil {
+		_, _ = m.rosterAt(ctx, tip)
+	}
+}
+
 // origin returns what the secret of an order's trade is derived from, or false if these keys can have made no such trade.
 // It takes the oldest address that the body is given for, so that the counterparty's later keys change nothing.
 func (o *Outbox) origin(ord *order, keys *Keys, latest ...Address) (_ share.Origin, ok bool, _ error) {
@@ -68,6 +101,7 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			return false, o.unanswered(err)
 		}
 	}
+	o.seekDated(ord)
 	for _, keys := range under {
 		t, err := o.savedBy(ctx, ord, keys)
 		anothers := false

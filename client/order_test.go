@@ -35,6 +35,10 @@ func (g *grid) loseSlips(profile string) {
 	for _, path := range slips {
 		g.must(os.Remove(path))
 	}
+	g.forgetUses(profile)
+}
+
+func (g *grid) forgetUses(profile string) {
 	g.must(os.Truncate(filepath.Join(profile, "outbox", "stamp"), 128)) // where the list of uses begins
 }
 

@@ -18,7 +18,7 @@ import (
 const (
 	// besideFolder holds those that were saved while this outbox existed. Their references are free here.
 	besideFolder = "others"
-	// beforeFolder holds those that a new outbox has found. It may be their heir, so it refuses their references.
+	// beforeFolder holds those that a new or restored outbox has found. It may be their heir, so it refuses their references.
 	beforeFolder = "earlier"
 	// adoptedFolder has an empty file for each such trade that was adopted, since a later one may take its place.
 	adoptedFolder = "adopted"
@@ -44,15 +44,23 @@ func (o *Outbox) checkNotEarlier(ord *order) error {
 }
 
 // adoptAll makes the siblings' trades the outbox's own, except where that has a trade under the same reference.
-func (o *Outbox) adoptAll() error {
+// Those that it has already lived beside are adopted only on request, since a move changes nothing about them.
+func (o *Outbox) adoptAll(requested bool) error {
+	folders := []string{beforeFolder}
+	if requested {
+		folders = []string{besideFolder, beforeFolder}
+	}
 	var own map[share.Mark]bool
-	for _, folder := range []string{besideFolder, beforeFolder} {
+	for _, folder := range folders {
 		paths, err := slipsIn(filepath.Join(o.dir, folder))
 		if len(paths) > 0 && own == nil {
 			own, err = o.ownMarks()
 		}
 		for _, path := range paths {
-			if err == nil && (own[markAt(path)] || o.isFreed(path)) {
+			if err == nil && folder == beforeFolder { // or else a later request would put an older trade in its place
+				err = os.RemoveAll(o.pathIn(besideFolder, markAt(path)))
+			}
+			if err == nil && (own[markAt(path)] && !o.isDated(path) || o.isFreed(path)) {
 				err = os.RemoveAll(path)
 			} else if err == nil {
 				err = o.adopt(path)
@@ -63,6 +71,12 @@ func (o *Outbox) adoptAll() error {
 		}
 	}
 	return nil
+}
+
+// isDated reports whether an earlier build made a slip's trade. That may be the outbox's own, and later than the slip that a disk image has.
+func (o *Outbox) isDated(path string) bool {
+	s, err := o.load(path)
+	return err == nil && !s.ID.Undated()
 }
 
 func (o *Outbox) isFreed(path string) bool {
@@ -104,10 +118,11 @@ func (o *Outbox) adopt(path string) error {
 	if o.wasAdopted(recovered) {
 		write = plain.Replace
 	}
-	err = write(recovered, wire.Marshal(s))
+	err = write(recovered, wire.Marshal(&slip{ID: s.ID, Trade: s.Trade}))
 	if err == nil {
-		o.noteSaved(new(markAt(path)), s.ID, 0)
-	} else if !errors.Is(err, fs.ErrExist) {
+		err = o.noteSaved(new(markAt(path)), s.ID, s.position)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return os.RemoveAll(path)

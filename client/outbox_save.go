@@ -36,10 +36,8 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 		return nil, o.yieldToSaved(ctx, path, s, receipt)
 	}
 	o.advanceStamp(receipt.Position)
-	if s.Draft != nil {
-		if now, _ := o.load(path); now != nil && now.ID == s.ID { // or else its reference has been forgotten since
-			o.noteSaved(o.member.markIn(&s.Draft.Trade), s.ID, receipt.Position)
-		}
+	if err := o.listUse(path, s, receipt.Position); err != nil {
+		return nil, err
 	}
 	err = o.member.binds(ctx, receipt, from, to)
 	if err == nil {
@@ -64,6 +62,23 @@ func (o *Outbox) save(ctx context.Context, path string, s *slip, from, to Addres
 		}
 	}
 	return receipt, err
+}
+
+// listUse must succeed before a draft's receipt is given, since its caller may then delete the slip.
+func (o *Outbox) listUse(path string, s *slip, position uint64) error {
+	if now, _ := o.load(path); now == nil || now.ID != s.ID { // its reference has been forgotten since
+		return nil
+	}
+	if s.Draft == nil {
+		if mark := markAt(path); s.ID.Undated() && !o.lists(mark, s.ID) { // an earlier build has saved the draft
+			_ = o.noteSaved(&mark, s.ID, position) // that one has given the receipt already
+		}
+		return nil
+	}
+	if err := o.noteSaved(o.member.markIn(&s.Draft.Trade), s.ID, position); err != nil {
+		return o.pending(s, fmt.Errorf("%w; it is saved, so repeat its reference once the disk can be written", err))
+	}
+	return nil
 }
 
 // receipt has a slip's trade saved, unless it is already, or the keys of either party have been retired.
@@ -92,6 +107,16 @@ func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Add
 		return nil, err
 	} else if err != nil {
 		return nil, o.pending(s, err)
+	}
+	if twin := o.datedTwin(markAt(path), byAddress("", s.Draft.To, s.Draft.Body)); twin != nil {
+		receipt, err := m.Lookup(ctx, s.ID) // the draft may be saved beside it
+		if errors.Is(err, code.UnknownID) {
+			receipt, err = m.Lookup(ctx, twin.ID) // which checkOwn refuses
+		}
+		if err != nil {
+			return nil, o.pending(s, err)
+		}
+		return receipt, nil
 	}
 	return m.Save(ctx, o.outgoing(s))
 }
@@ -130,7 +155,7 @@ func (o *Outbox) yieldToSaved(ctx context.Context, path string, s *slip, receipt
 	}
 	_, err = o.replace(ctx, path, s, &slip{ID: t.ID, Trade: o.summary(cmp.Or(m.keysOf(t.Author), o.authorOf(s)), t.ID, t.To, t.Body)})
 	if err == nil {
-		o.noteSaved(t.mark, t.ID, t.Position)
+		err = o.noteSaved(t.mark, t.ID, t.Position)
 	}
 	return cmp.Or(err, errPassedOn)
 }

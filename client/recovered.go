@@ -32,19 +32,25 @@ const (
 
 // keep records one of the member's trades that the outbox lacks.
 func (o *Outbox) keep(ctx context.Context, t *Trade) error {
+	return o.keepAs(ctx, t, o.ofSibling(t))
+}
+
+// keepAs is keep, for a caller that judges whether the trade is a sibling's.
+func (o *Outbox) keepAs(ctx context.Context, t *Trade, ofSibling bool) error {
 	m := o.member
 	path, data := filepath.Join(o.dir, recoveredFolder, unreadFolder, t.ID.String()), []byte(nil)
 	if !t.WrittenOff {
 		binds, err := m.bindsParties(ctx, t)
 		keys := m.keysOf(t.Author)
+		s := &slip{ID: t.ID, Trade: o.summary(keys, t.ID, t.To, t.Body)}
 		switch {
 		case err != nil || t.mark == nil && !binds:
 			return err
 		case t.mark == nil:
 			path = o.twinPath(keys, t.To, t.Body)
-		case binds && o.ofSibling(t):
-			path = o.pathIn(besideFolder, *t.mark)
-			if stamp, _ := o.stamp(); stamp.State == member.ProbablyNew {
+		case binds && ofSibling:
+			path, s.position = o.pathIn(besideFolder, *t.mark), t.Position
+			if stamp, err := o.stamp(); err == nil && stamp.State != member.Complete {
 				path = o.pathIn(beforeFolder, *t.mark)
 			}
 		case binds:
@@ -52,14 +58,14 @@ func (o *Outbox) keep(ctx context.Context, t *Trade) error {
 		default:
 			path = o.markedPath(*t.mark) + voidSuffix
 		}
-		data = wire.Marshal(&slip{ID: t.ID, Trade: o.summary(keys, t.ID, t.To, t.Body)})
+		data = wire.Marshal(s)
 	}
 	if err := plain.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	err := plain.Replace(path, data)
 	if err == nil && t.mark != nil && path == o.markedPath(*t.mark) {
-		o.noteSaved(t.mark, t.ID, t.Position)
+		err = o.noteSaved(t.mark, t.ID, t.Position)
 	}
 	return err
 }

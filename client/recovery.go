@@ -59,7 +59,7 @@ func (o *Outbox) Recover(ctx context.Context, from uint64) (found int, err error
 		stamp.Position = 0
 	}
 	intact := from == 0 && stamp.State == member.Complete && !stamp.Tidied
-	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end, intact)
+	return o.scan(ctx, cmp.Or(from, stamp.Position+1), end, intact, from == 0)
 }
 
 // noStamp is what is read in a folder that 8315baf left, or that the caller has made.
@@ -141,7 +141,7 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 	switch {
 	case err != nil || stamp.State == member.Complete:
 	case tip.End() <= stamp.Position+1+o.maxScan:
-		_, err = o.scan(ctx, stamp.Position+1, tip.End(), false)
+		_, err = o.scan(ctx, stamp.Position+1, tip.End(), false, false)
 	default:
 		return code.BadConfig.Errorf("outbox: %s was copied, restored or lost, so it may not know the references of trades from position %d on, "+
 			"and the trade was not sent. Run `sealed member recover`, or call Outbox.Recover. "+
@@ -156,7 +156,7 @@ func (o *Outbox) catchUp(ctx context.Context) error {
 
 // check looks for the marked trades that an outbox lacks though it shows no sign of that, as after a disk image. It proves
 // nothing, since it ends with its budget. An equal order is safe by its ID, and this lets the outbox refuse another body too.
-// It returns Restored for a trade of an earlier build, whose ID is random: only a whole search keeps those from being repeated.
+// An earlier build's trades have random IDs, so only a whole search keeps those from being repeated. For a new folder it then returns Restored.
 func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (member.OutboxState, error) {
 	limit := o.maxScan
 	if r := o.member.ledger.Roster(); r != nil && stamp.State != member.ProbablyNew {
@@ -164,43 +164,69 @@ func (o *Outbox) check(ctx context.Context, stamp member.Stamp, end uint64) (mem
 	}
 	next := member.Stamp{State: member.Complete, Key: stamp.Key, Position: stamp.Position}
 	if end > stamp.Position+1 && end <= stamp.Position+1+limit {
-		checking, cancel := withinHalf(ctx, o.checkTime)
-		defer cancel()
-		if stamp.State == member.ProbablyNew { // it may stand in for a lost folder, and is searched only once
-			checking = ctx
+		whole := stamp.State == member.ProbablyNew // it may stand in for a lost folder, and is searched only once
+		err := o.keepMissed(ctx, stamp, whole)
+		if err == errDated && !whole {
+			whole = true
+			err = o.keepMissed(ctx, stamp, whole)
 		}
-		errDated := errors.New("the trade has a random ID")
-		err := o.eachUnknown(checking, stamp.Position+1, func(t *Trade) error {
-			if t.mark == nil || o.lists(*t.mark, t.ID) {
-				return nil
-			} else if !t.ID.Undated() {
-				return errDated
-			}
-			if err := o.keep(checking, t); err != nil || stamp.State != member.ProbablyNew {
-				return err
-			}
-			return o.writeStamp(member.Stamp{State: member.ProbablyNew, Position: t.Position})
-		})
 		switch {
 		case err == errDated:
 			return member.Restored, nil
 		case err == nil:
 			next.Position = end - 1
-		case stamp.State == member.ProbablyNew:
+		case whole:
 			return stamp.State, err
 		}
 	}
 	if stamp.State == member.ProbablyNew {
 		if member.IsProfilesOutbox(o.dir) { // that is made with a stamp, so it has been lost
-			if err := o.adoptAll(); err != nil {
+			if err := o.adoptAll(true); err != nil {
 				return stamp.State, err
 			}
 		}
 		return member.Complete, o.writeStamp(next)
-	} else if now, err := o.stamp(); err == nil && now == stamp && next != stamp {
-		_ = o.writeStamp(next) // an earlier position is as safe
 	}
+	o.noteSearched(stamp.State, next.Position)
 	return member.Complete, nil
+}
+
+// noteSearched moves the stamp on, unless another process has changed its state.
+func (o *Outbox) noteSearched(state member.OutboxState, position uint64) {
+	if now, err := o.stamp(); err == nil && now.State == state && (now.Position < position || now.Tidied) {
+		_ = o.writeStamp(member.Stamp{State: state, Position: position}) // an earlier position is as safe
+	}
+}
+
+var errDated = errors.New("the trade has a random ID")
+
+// keepMissed is the search of check. A whole one has no time limit of its own, and keeps its progress.
+func (o *Outbox) keepMissed(ctx context.Context, stamp member.Stamp, whole bool) error {
+	if !whole {
+		var cancel context.CancelFunc
+		ctx, cancel = withinHalf(ctx, o.checkTime)
+		defer cancel()
+	}
+	established := stamp.State == member.Complete
+	return o.eachUnknown(ctx, stamp.Position+1, func(t *Trade) error {
+		dated := !t.ID.Undated()
+		switch {
+		case t.mark == nil || o.lists(*t.mark, t.ID):
+			return nil
+		case dated && !(whole && established):
+			return errDated
+		case established && o.ofSibling(t): // a void one must not take this outbox's reference
+			if binds, err := o.member.bindsParties(ctx, t); !binds {
+				return err
+			}
+		}
+		// An earlier build named no outbox in its trades, and listed no deleted slips, so such a trade shows no rollback.
+		if err := o.keepAs(ctx, t, dated || o.ofSibling(t)); err != nil || !whole {
+			return err
+		}
+		o.noteSearched(stamp.State, t.Position)
+		return nil
+	})
 }
 
 // withinHalf is context.WithTimeout, but leaves the caller half of its time.
@@ -220,7 +246,9 @@ func (o *Outbox) eachUnknown(ctx context.Context, from uint64, visit func(*Trade
 		}
 		if mark, ok := known()[entry.ID]; ok {
 			if mark != nil && !o.lists(*mark, entry.ID) { // the stamp is older than the slip
-				o.noteSaved(mark, entry.ID, entry.Position)
+				if err := o.noteSaved(mark, entry.ID, entry.Position); err != nil {
+					return err
+				}
 			}
 			continue
 		}
@@ -251,8 +279,12 @@ func (o *Outbox) madeMeanwhile(t *Trade) bool {
 
 // scan keeps every trade that the member made from a position on, and then stamps the outbox as complete.
 // If the folder is intact, and so is no copy that could have missed a slip, one that is gone was deleted and stays so.
-func (o *Outbox) scan(ctx context.Context, from, end uint64, intact bool) (found int, _ error) {
+// The siblings' trades that it finds are adopted, and with adoptKnown also those that were found before.
+func (o *Outbox) scan(ctx context.Context, from, end uint64, intact, adoptKnown bool) (found int, _ error) {
 	err := o.writeStamp(member.Stamp{State: member.Restored, Position: from - 1})
+	if err == nil {
+		err = o.uses.Add(member.Use{Mark: recoveryMark, Salt: randomSalt()})
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -267,7 +299,7 @@ func (o *Outbox) scan(ctx context.Context, from, end uint64, intact bool) (found
 		return o.writeStamp(member.Stamp{State: member.Restored, Position: t.Position})
 	})
 	if err == nil {
-		err = o.adoptAll()
+		err = o.adoptAll(adoptKnown)
 	}
 	if err != nil {
 		return found, err

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,6 +50,21 @@ func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
 			deleteSlips(g, profile)
 			return profile
 		},
+		"a recovery from the start covers it": func(g *grid, profile string) string {
+			g.order(profile, "order", body)
+			deleteSlips(g, profile)
+			_, o := g.start(profile)
+			_, err := o.Recover(within(g.t, ample), 1)
+			g.must(err)
+			return profile
+		},
+		"an earlier build has saved the draft": func(g *grid, profile string) string {
+			g.order(profile, "order", body)
+			g.forgetUses(profile)
+			g.order(profile, "order", body)
+			deleteSlips(g, profile)
+			return profile
+		},
 		"a pruned outbox is moved": func(g *grid, profile string) string {
 			g.order(profile, "order", body)
 			g.tidy(profile)
@@ -69,7 +85,7 @@ func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
 				o.WaitUpTo(ample)
 				g.answers(o, body, 2, "")
 			}
-			if name == "the receipt never came" || strings.HasPrefix(name, "a pruned outbox") {
+			if name == "the receipt never came" || name == "a recovery from the start covers it" || strings.HasPrefix(name, "a pruned outbox") {
 				knownbug.Fails(t, 550, `gets position 1 and <nil>`, ordersAgain)
 			} else {
 				ordersAgain(t)
@@ -184,25 +200,164 @@ func TestDeletingTheFoldersOwnSlipsFreesARecoveredReference(t *testing.T) {
 
 func TestAnotherOutboxsVoidTradeTakesNoReference(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 559, `gets no receipt: replayed`, func(t *testing.T) {
-		g := newGrid(t)
-		g.inFlight(func() { g.replaceKeys("bob", newBob) })
-		g.answers(g.startOnLongLedger(g.install(1)), body, 1, client.ErrUnknownMember)
-		other := g.install(1)
-		g.answers(g.another(other, filepath.Join(other, "outbox")), []byte("another"), 2, "")
-	})
+	g := newGrid(t)
+	g.inFlight(func() { g.replaceKeys("bob", newBob) })
+	g.answers(g.startOnLongLedger(g.install(1)), body, 1, client.ErrUnknownMember)
+	other := g.install(1)
+	g.answers(g.another(other, filepath.Join(other, "outbox")), []byte("another"), 2, "")
 }
 
 func TestAnAdoptedAcceptanceIsKnownAfterItsSlipIsDeleted(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 559, `a saved deal gives expired_offer`, func(t *testing.T) {
-		g := newGrid(t)
-		heir, offer := g.install(1), g.offerToAnn(time.Now().Add(-time.Minute))
-		g.saveOffer(g.install(1), offer)
-		g.recoverOutbox(heir)
-		g.tidy(heir)
-		if r, err := deal.Accept(within(t, ample), g.startOnLongLedger(heir), offer); r == nil {
-			t.Errorf("a saved deal gives %v", err)
+	g := newGrid(t)
+	heir, offer := g.install(1), g.offerToAnn(time.Now().Add(-time.Minute))
+	g.saveOffer(g.install(1), offer)
+	g.recoverOutbox(heir)
+	g.tidy(heir)
+	if r, err := deal.Accept(within(t, ample), g.startOnLongLedger(heir), offer); r == nil {
+		t.Errorf("a saved deal gives %v", err)
+	}
+}
+
+func TestNoReceiptIsGivenUntilItsUseIsListed(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	full := g.startOnLongLedger(profile)
+	full.ListUsesIn(t.TempDir()) // which has no stamp, so that it reads as empty and takes no more
+	_, err := full.SubmitTo(within(t, ample), "order", "bob", always(body))
+	if _, pending := errors.AsType[*client.PendingError](err); !pending {
+		t.Fatalf("a trade that cannot be listed gives %v", err)
+	}
+	g.answers(g.startOnLongLedger(profile), body, 1, "")
+	g.tidy(profile)
+	g.answers(g.startOnLongLedger(profile), body, 2, "")
+}
+
+// moveBesideASibling moves an outbox that has seen a sibling save "order", and gives it an equal one.
+func moveBesideASibling(t *testing.T, recovered bool) {
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(g.install(1), "order", body)
+	_, err := g.another(profile, filepath.Join(profile, "outbox")).SubmitTo(within(t, ample), "own", "bob", always(body))
+	g.must(err)
+	moved := g.backUp(profile)
+	if recovered {
+		g.recoverOutbox(moved)
+	}
+	_, o := g.start(moved)
+	g.answers(o, body, 1, client.ErrReplayed)
+	g.answers(o, []byte("another"), 3, "")
+}
+
+func TestAMoveAdoptsNoSiblingThatTheOutboxKnew(t *testing.T) {
+	t.Parallel()
+	moveBesideASibling(t, false)
+}
+
+func TestARecoveryAfterAMoveAdoptsNoLiveSibling(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 559, `gets position 1 and <nil>`, func(t *testing.T) { moveBesideASibling(t, true) })
+}
+
+// besideAnEarlierBuild returns an outbox that shows no sign of a rollback, and lacks the trade "order" of an earlier build.
+func (g *grid) besideAnEarlierBuild() *client.Outbox {
+	profile := g.install(1)
+	o := g.another(profile, filepath.Join(profile, "outbox"))
+	_, err := o.Member().SaveAsEarlierBuild(within(g.t, ample), "order", counterparty, body)
+	g.must(err)
+	return o
+}
+
+func TestAnEarlierBuildsTradeTakesNoOtherOutboxsReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.answers(g.besideAnEarlierBuild(), []byte("another"), 2, "")
+}
+
+func TestAnEarlierBuildsEqualTradeIsNeitherRepeatedNorPassedOff(t *testing.T) {
+	t.Parallel()
+	for _, forget := range []bool{false, true} {
+		g, ctx := newGrid(t), within(t, ample)
+		o := g.besideAnEarlierBuild()
+		if r, err := o.Submit(ctx, "order", counterparty, body); r == nil || r.Position != 1 || !errors.Is(err, client.ErrReplayed) {
+			t.Fatalf("the order by address gives %v", err)
 		}
-	})
+		g.replaceKeys("bob", newBob)
+		g.answers(o, body, 1, client.ErrReplayed)
+		if fate, err := o.LearnFate(ctx, client.Order{Reference: "order", To: "bob", Body: always(body)}); fate != client.Saved {
+			t.Errorf("its fate is %v: %v", fate, err)
+		}
+		if forget {
+			g.reuse(o, 2)
+			continue
+		}
+		_, err := o.Recover(ctx, 0)
+		g.must(err)
+		g.answers(o, body, 1, "")
+	}
+}
+
+func TestForgetMakesRoomOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "order", body)
+	forgotten := filepath.Join(profile, "outbox", "forgotten")
+	g.must(os.Symlink("/dev/full", forgotten))
+	o := g.startOnLongLedger(profile)
+	if err := o.Forget("order"); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("on a disk that stays full, Forget gives %v", err)
+	}
+	if held, _ := o.Has("order"); held {
+		t.Error("the slip still takes room")
+	}
+	g.must(os.Remove(forgotten))
+	g.answers(o, body, 2, "")
+}
+
+func TestARecoveryAdoptsAnEarlierBuildsTradeBesideAnOlderSlip(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	g.order(profile, "order", []byte("the day before"))
+	o := g.another(profile, filepath.Join(profile, "outbox"))
+	_, err := o.Member().SaveAsEarlierBuild(ctx, "order", counterparty, body)
+	g.must(err)
+	_, err = o.SubmitTo(ctx, "next", "bob", always(body))
+	g.must(err)
+	g.recoverOutbox(profile)
+	g.answers(o, body, 2, "")
+}
+
+func TestAnEarlierBuildsTradeIsFoundHoweverItIsSpelled(t *testing.T) {
+	t.Parallel()
+	for saved, typed := range map[string]string{"a\r": "a", "a\tb": "a\tb"} {
+		g, ctx := newGrid(t), within(t, ample)
+		profile := g.install(1)
+		o := g.another(profile, filepath.Join(profile, "outbox"))
+		_, err := o.Member().SaveAsEarlierBuild(ctx, saved, counterparty, body)
+		g.must(err)
+		r, _, err := o.SubmitOrRepeat(ctx, client.Order{Reference: typed, Typed: true, To: "bob", Body: always(body)})
+		if r == nil || r.Position != 1 || !errors.Is(err, client.ErrReplayed) {
+			t.Errorf("%q is not found under %q: %v", saved, typed, err)
+		}
+	}
+}
+
+func TestAnEarlierBuildsDraftIsNotSentBesideItsEqualTrade(t *testing.T) {
+	t.Parallel()
+	for _, saved := range []bool{false, true} {
+		g := newGrid(t)
+		o := g.besideAnEarlierBuild()
+		draft, err := o.DraftAsEarlierBuild("order", counterparty, body)
+		g.must(err)
+		if !saved {
+			g.answers(o, body, 1, client.ErrReplayed)
+			continue
+		}
+		_, err = o.Member().Save(within(t, ample), draft)
+		g.must(err)
+		g.answers(o, body, 2, "")
+	}
 }

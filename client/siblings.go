@@ -23,8 +23,34 @@ import (
 var errFreed = errors.New("that outbox has forgotten the reference, so submit the order again")
 
 func errOfSibling(t *Trade) error {
-	return code.Replayed.Errorf("another outbox of this member has saved an equal trade, %v, under this reference, so this call made none. "+
-		"If this is a retry, that trade stands, and `sealed member recover` adopts it. If it is a second trade, give it another reference", t.ID)
+	maker := "another outbox of this member"
+	if !t.ID.Undated() {
+		maker = "an earlier build, in this outbox or another,"
+	}
+	return code.Replayed.Errorf("%s has saved an equal trade, %v, under this reference, so this call made none. "+
+		"If this is a retry, that trade stands, and `sealed member recover` adopts it. If it is a second trade, give it another reference", maker, t.ID)
+}
+
+// datedTwin returns a trade that equals an order, if an earlier build made it and it may be a sibling's. Its ID is random, so the ledger would not drop a retry.
+func (o *Outbox) datedTwin(mark share.Mark, ord *order) *Trade {
+	s, err := o.load(o.pathIn(besideFolder, mark))
+	if err != nil || s.ID.Undated() || !o.isTradeOf(ord, s) || o.lists(mark, s.ID) || o.freedBySibling(s.ID) {
+		return nil
+	}
+	return &Trade{Entry: Entry{ID: s.ID}}
+}
+
+// seekDated gives an order its datedTwin, under any spelling of a typed reference.
+func (o *Outbox) seekDated(ord *order) {
+	references := []string{ord.Reference}
+	if ord.Typed {
+		references = append(references, Spellings(ord.Reference)...)
+	}
+	for _, reference := range references {
+		if ord.ofSibling == nil && !ord.Common {
+			ord.ofSibling = o.datedTwin(markOf(reference), ord)
+		}
+	}
 }
 
 // outgoing returns a slip's draft as this outbox sends it.
@@ -47,6 +73,12 @@ func (o *Outbox) freedBySibling(id ID) bool {
 
 // checkOwn refuses the receipt that a slip's draft got, if a sibling sent that trade and it binds. It then removes the slip.
 func (o *Outbox) checkOwn(ctx context.Context, path string, s *slip, receipt *Receipt) error {
+	if receipt.ID != s.ID {
+		if err := o.discard(ctx, path, s); err != nil {
+			return fmt.Errorf("writing to the outbox: %w", err)
+		}
+		return errOfSibling(&Trade{Entry: Entry{ID: receipt.ID}})
+	}
 	if s.common || !s.ID.Undated() || member.WasSent(o.dir, receipt.verified.Commitment.Binding) {
 		return nil
 	}

@@ -51,7 +51,8 @@ func (o *Outbox) load(path string) (*slip, error) {
 	if err := wire.Unmarshal(data, s); err != nil || s.Draft != nil && o.authorOf(s) == nil {
 		return nil, code.Damaged.Errorf("%s is damaged, or another member's, so its trade may be saved or on its way. "+
 			"Do not submit it under a new reference. After the next handover, run `sealed member recover --from 1`, "+
-			"and only then move the file out of the outbox, and submit the trade again", path)
+			"and submit the trade again. Only if the file is then still called damaged, move it out of the outbox. "+
+			"That recovery also brings back slips that you have deleted, so delete those again in the folder recovered", path)
 	}
 	return s, nil
 }
@@ -61,6 +62,8 @@ type slip struct {
 	ID    ID
 	Trade digest.Hash
 	Draft *share.Draft // nil once saved
+
+	position uint64 // written only for a sibling's trade, whose use is listed when it is adopted
 
 	fresh    bool   // this call made the draft; it is not written to the file
 	repeated bool   // another call had the receipt first; likewise
@@ -91,5 +94,13 @@ func (s *slip) Code(c *wire.Codec) {
 	got.Code(c)
 	if got != want {
 		c.Fail("the slip fails its checksum")
+	}
+	if s.position > 0 || c.Decoding() && c.More() {
+		complement := ^s.position
+		c.U64(&s.position)
+		c.U64(&complement)
+		if complement != ^s.position {
+			c.Fail("the slip's position is damaged")
+		}
 	}
 }

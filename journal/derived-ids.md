@@ -26,7 +26,7 @@ The ledger already gives an ID one position. So a retry needs no detection, no s
 - **The counterparty's keys.** The hash takes the oldest address that the name has had, and the body for that address. A replaced key so changes nothing. Looking up one ID for each old address was the first plan, but it would tell a gateway that the counterparty is one of the few who have replaced a key. Two drafts of one order can so differ in their reader. They say the same, and the receipt's tags show which was saved.
 - **The author's keys.** Another seed gives another ID. A member that has former keys looks up the ID under each before it drafts, for a week after its folder first meets the new key. The dealers see those look-ups, so on a quiet ledger one search replaces them.
 - **Refusals.** `expired_offer`, `bad_offer`, `unknown_member` and a withdrawal rest on a quorum's proof that the ID is absent, and no longer on the folder.
-- **Freeing a reference.** `Forget` gives it a random salt. A deleted slip leaves a record in `stamp`, whose ID salts the next trade. An image takes that record back with the slip.
+- **Freeing a reference.** `Forget` gives it a new salt, which [an image can derive again](bugs/660-a-replayed-forget-doubled-an-order.md). A deleted slip leaves a record in `stamp`, whose ID salts the next trade. An image takes that record back with the slip.
 - **Who accepted an offer.** The agent's key is hashed in, so the ID says whose it was, after any restoration.
 - **The search at the start** stays, for 2 s at most, and nothing is concluded from it. It lets a short ledger refuse another body, and finds the trades of earlier builds.
 
@@ -64,7 +64,7 @@ These need a rollback that no search has found, or a second copy.
 
 - Another body or counterparty under a lost reference is a new trade. So is an acceptance under another key, though the deal counts once.
 - A trade that an earlier build made has a random ID.
-- A reference that was freed and used again after the image was taken has lost its salt.
+- A reference that was freed and used again after the image was taken is freed again by a `Forget` that is replayed after a recovery.
 - The trades of a former key that is lost cannot be found. `member recover` says so.
 - A member that was removed [cannot ask](bugs/551-a-refused-key-called-a-saved-trade-failed.md), and gets `unknown_member`.
 - In an outage, the agent withdraws a request that this run took and has not sent, though a lost run may have saved its key.

@@ -24,8 +24,9 @@ Testers and reviewers, all models, left these as suspicions or as the rest of a 
 | An acceptance's key can serve a plain trade too | Read. They are two trades that the caller asked for, and each is saved once. |
 | A draft that meets its order saved for other keys lists no use | Fixed with [425](bugs/425-void-under-a-former-key.md), by reading. |
 | The list of uses has no checksum | Read, and not run. A damaged record can give a freed reference its old receipt, marked as a repeat. |
-| With no roster, `Submit` by address derives another ID than with one | Read, and not run. It takes a replaced counterparty and a rollback that no search finds, so it is part of [316](bugs/316-a-disk-image-doubles-a-debt.md). |
+| With no roster, `Submit` by address derives another ID than with one | Run, and shown: [661](bugs/661-an-order-by-address-had-two-ids.md). |
 | An acceptor's fast clock marks an open offer expired for good | Read, and not run. That keeps the refusal true, since nothing is sent afterwards. |
 | `Member.Now` takes a block that was dated before an outage | Not examined. |
 | A key with a tab that e4252846 queued fails after the upgrade; offers get 422 while a new key awaits its decree; a cut-off upload gets 500 | Seen by a tester, and not run again. Each is an error that the caller is shown, for a request that saved nothing. |
-| `Forget` and a new order, replayed from a disk image, double that order | Read, and not run. Its salt was random, and is [lost with the image](derived-ids.md#what-remains). |
+| `Forget` and a new order, replayed from a disk image, double that order | Run, and shown: [660](bugs/660-a-replayed-forget-doubled-an-order.md). |
+| A restored outbox failed 598 of 3,000 exact retries | Not reproduced. The one answer that was kept is an entry in the state `queued`, so a 202, and that script took all but 200 for errors. Run with 2d249525 and 150 callers of an agent on three cores: all 3,000 retries had their first receipts in 41 s, and in 51 s beside six busy loops. With two of four dealers paused for 20 s there were 314 such answers, and each ended with its first receipt. |

@@ -10,7 +10,7 @@
 
 **Fix.** An order has one [derived ID](../derived-ids.md), so the ledger itself drops the repeat, however long it is. A search at each start was the first fix, and ended with its budget.
 
-**Left.** On a busy ledger, another body under a lost reference is saved, and so is the retry of a trade that an earlier build made. `member recover` cures both. One ID for all bodies would let the first counterparty read the second.
+**Left.** On a busy ledger, another body under a lost reference is saved, and so is the retry of a trade that an earlier build made. Another body under an earlier build's reference is saved [on any ledger](663-an-upgrade-passed-for-a-rollback.md). `member recover` cures these. One ID for all bodies would let the first counterparty read the second.
 
 **Cost.** [Measured there](../derived-ids.md#what-it-costs): a dealer's check for duplicates grows with history.
 

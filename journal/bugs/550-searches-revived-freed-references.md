@@ -10,6 +10,8 @@
 
 **Fix.** A writer of the stamp waits 20 ms for another, and never moves it back. A search of a folder that is no copy passes over trades in its list of uses. The second file goes when the slip is written. A search lists a slip that is newer than a restored stamp, and a void trade is listed with its verdict.
 
+A full disk let 10 of 135 orders pass unsaved, since a failure to list a trade was ignored. Its receipt now waits until it is listed, and the call ends with a `PendingError`. A retry also lists a trade whose draft e4252846 has saved in the same folder.
+
 **Tried, and undone.** Two guesses freed more references, and testers doubled trades by each.
 
 - A folder that had changed after its stamp was taken for a pruned one. Copying a backup's files into a new folder looks the same.
@@ -18,7 +20,7 @@
 **Left.** An equal order gets the old receipt, marked as a repeat, in these cases.
 
 - The outbox kept only `stamp`, and was then moved or recovered.
-- `recover --from` covered the trade, as the message for a damaged slip advises.
-- The slip was deleted before its receipt came, or a full disk kept the trade from being listed.
+- `recover --from` covered the trade, as the message for a damaged slip advises, and now says. Passing over listed trades was weighed, but what damages one slip can lose others, whose retries would then double.
+- The slip was deleted before its receipt came, or e4252846 saved its draft, and no retry followed.
 
-**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, of which three cases are expected to fail, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.
+**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, of which four cases are expected to fail, `TestNoReceiptIsGivenUntilItsUseIsListed`, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.

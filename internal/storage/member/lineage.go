@@ -16,13 +16,22 @@ import (
 
 // LineageOf returns the lineage in an outbox's stamp, or else the one that its next stamp will get.
 func LineageOf(dir string) share.Lineage {
-	if f, err := os.Open(filepath.Join(dir, stampFile)); err == nil {
-		defer f.Close()
-		if r, _ := readRecord(f); r.Lineage != (share.Lineage{}) {
-			return r.Lineage
-		}
+	if r := recordIn(dir); r.Lineage != (share.Lineage{}) {
+		return r.Lineage
 	}
 	return lineageAt(dir)
+}
+
+// BirthOf returns the identity that an outbox's stamp records of its own file, or zero. A disk image keeps it, and a folder that is made again does not.
+func BirthOf(dir string) uint64 { return recordIn(dir).File }
+
+// recordIn returns a zero record for a stamp that cannot be read.
+func recordIn(dir string) (r stampRecord) {
+	if f, err := os.Open(filepath.Join(dir, stampFile)); err == nil {
+		defer f.Close()
+		r, _ = readRecord(f)
+	}
+	return r
 }
 
 // lineageAt hashes a folder's machine and path, so that a folder which is made where one was lost continues it.

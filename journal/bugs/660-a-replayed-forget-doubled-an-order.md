@@ -1,0 +1,17 @@
+# 660. A disk image that replayed `Forget` doubled the next order
+
+**Status: fixed in part.**
+
+**Found by.** An independent tester, a model, by reading.
+
+**How it showed.** On real processes, a controller forgot a reference and used it again. Its disk image was restored after 20,200 other trades, and it repeated both calls. The order was then at positions 2 and 20,203. With an image from after `Forget` it was saved once.
+
+**Cause.** `Forget` gave the reference a random salt, which the image lost.
+
+**Fix.** The salt is a hash of the reference's listed uses and the stamp's birth time, which an image keeps. A folder that is made again has another birth time, and each recovery lists a random value that goes into the hash. Without those two, a folder that had lost its list would walk through its old salts, and get an old receipt each time.
+
+**Left.** If `member recover` or the search at the start finds the later trade first, `Forget` frees that one, and the order is saved again, as in e4252846. The calls and files are then those of a controller that keeps its state elsewhere and means a new trade. Sparing the recovered slip was weighed and not built: it gives that controller an old receipt, and cures a replay of only one use. Outside Linux the salt stays random.
+
+**Cost.** On a busy ledger, an image that is not recovered takes equal new orders for replays, once for each lost use, and marks them as repeats. Deleted slips already did so. `Forget` reads the list of uses three times, and a recovery adds 32 bytes to it.
+
+**Tests.** `TestADiskImageThatReplaysForgetDoublesNothing`, `TestForgetFreesAReferenceInAFolderThatHasLostItsList`. `TestARecoveredImageThatReplaysForgetDoublesNothing` is expected to fail.
