@@ -22,8 +22,8 @@ import (
 // spareRefills is how many batches' spares are fetched at once. One gateway may cause twice as many searches.
 const spareRefills = searchesPerGateway / 2
 
-// roomWait is how long the other dealers have to say whether their disks are full.
-const roomWait = 2 * time.Second
+// storingWait is how long the other dealers have to say whether they store.
+const storingWait = 2 * time.Second
 
 // refillSpares ends a node's debt of spares.
 func (bf *backfill) refillSpares() {
@@ -70,12 +70,12 @@ func (t *term) refillSpares(v *view) error {
 	return searches.Wait()
 }
 
-// storing returns the seats that are Up, but for those that say that their disks are full. Such a dealer keeps
-// its links, and may lack as much as one that is away. A late answer counts as room, so slowness causes no fetch.
+// storing returns the seats that are Up, but for those that say that they store nothing, as on a disk that is full or hangs.
+// Such a dealer keeps its links, and may lack as much as one that is away. Silence counts as storing, so slowness causes no fetch.
 func (t *term) storing() (seats quorum.Seats) {
-	ctx, cancel := context.WithTimeout(peer.WithMaxReply(t.ctx, catchup.MaxStatus), roomWait)
+	ctx, cancel := context.WithTimeout(peer.WithMaxReply(t.ctx, catchup.MaxStatus), storingWait)
 	defer cancel()
-	up, full := t.reaches(), make([]bool, len(t.dealers))
+	up, idle := t.reaches(), make([]bool, len(t.dealers))
 	var calls sync.WaitGroup
 	for seat := range up.Each() {
 		if seat == t.keys.Seat {
@@ -83,12 +83,12 @@ func (t *term) storing() (seats quorum.Seats) {
 		}
 		calls.Go(func() {
 			s, err := t.dealers[seat].Status(ctx, remote.StatusRequest{Brief: true})
-			full[seat] = err == nil && s.Full
+			idle[seat] = err == nil && (s.Full || !s.Voting && !s.Dealing)
 		})
 	}
 	calls.Wait()
 	for seat := range up.Each() {
-		if !full[seat] {
+		if !idle[seat] {
 			seats.Add(seat)
 		}
 	}

@@ -8,8 +8,8 @@
 
 **Cause.** A wiped dealer fetched spares only for dealers to which it had no link, and a read-only one keeps its links.
 
-**Fix.** It also asks each whether its disk is full. One that has not answered in 2 s counts as having room, so that slowness causes no fetch. A dealer that is linked and lags for another reason is still part of [89](89-dealers-that-were-away.md).
+**Fix.** It also asks each for its status, and takes one for absent that is full, or neither votes nor deals. The first fix asked only about room, and the tester then showed the same beside a disk that hangs. One that has not answered in 2 s counts as present, so that slowness causes no fetch. A dealer that lags and does not say so is still part of [89](89-dealers-that-were-away.md).
 
 **Cost.** One request to each dealer after a wipe, and up to 2 s more before it is stocked.
 
-**Tests.** `TestWipedDealersAnswerForOneWhoseDiskIsFull` failed before the fix.
+**Tests.** `TestWipedDealersAnswerForOneWhoseDiskIsFull` and `TestWipedDealersAnswerForOneThatCannotCatchUp` failed before the fix.

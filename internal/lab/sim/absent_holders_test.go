@@ -116,6 +116,31 @@ func TestWipedDealersAnswerForOneWhoseDiskIsFull(t *testing.T) {
 	})
 }
 
+// Like one whose disk hangs, this dealer is linked, and says that it neither votes nor deals.
+func TestWipedDealersAnswerForOneThatCannotCatchUp(t *testing.T) {
+	t.Parallel()
+	var starved atomic.Bool
+	Run(t, Options{Seats: 7, Wrap: withoutOldBlocks(&starved)}, func(t *testing.T, c *Cluster) {
+		r := newHandoverRig(t, c)
+		behind := nodesWhere(c, func(p *Process) bool { return p.Seat == 0 })[0]
+		must(t, r.save(time.Minute))
+		behind.Crash()
+		must(t, r.save(time.Minute))
+		must(t, r.saveLarge(1))
+		starved.Store(true)
+		behind.Start()
+		wiped := nodesWhere(c, func(p *Process) bool { return p != behind })[:2]
+		for _, p := range wiped {
+			p.Wipe()
+			p.Start()
+			r.require("its return", func() bool { return isReady(p) && p.Status().Voting })
+		}
+		behind.Crash()
+		starved.Store(false)
+		r.mustServe(append(wiped, behind)...)
+	})
+}
+
 // lostDeliveries is a network on which batches do not reach some dealers.
 type lostDeliveries struct {
 	peer.Network
