@@ -51,21 +51,22 @@ type KeyShares struct {
 // OpenKeyShares opens or creates an epoch's key shares under dir. Those that
 // are damaged, or were written under another key, are absent.
 func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeyShares, error) {
-	secret := digest.Sum(digest.KeyShareCipher, key[:], digest.U64(epoch))
-	marker := digest.Sum(digest.KeyShareMarker, key[:], digest.U64(epoch))
-	defer clear(secret[:])
-	block, err := aes.NewCipher(secret[:])
+	k, err := OpenLockedKeyShares(fsys, dir, epoch, KeyShareMarker(epoch, &key))
 	if err != nil {
 		return nil, err
 	}
+	return k, k.Unlock(epoch, &key)
+}
+
+// KeyShareMarker returns what marks the records that are written under a key. It is no secret.
+func KeyShareMarker(epoch uint64, key *[32]byte) digest.Hash {
+	return digest.Sum(digest.KeyShareMarker, key[:], digest.U64(epoch))
+}
+
+// OpenLockedKeyShares is the part of OpenKeyShares that waits for the disk, and needs no secret. Unlock must follow.
+func OpenLockedKeyShares(fsys disk.FS, dir string, epoch uint64, marker digest.Hash) (_ *KeyShares, err error) {
 	dir = fsys.PathJoin(dir, epochPrefix+strconv.FormatUint(epoch, 10))
 	k := &KeyShares{fs: fsys, dir: dir, records: hints{seed: maphash.MakeSeed()}}
-	// Random nonces, because a counter would repeat on a disk that was rolled back.
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	if err != nil {
-		return nil, err
-	}
-	k.aead.Store(&aead)
 	if k.log, err = segment.Open(fsys, dir, segment.Marker(marker[:]), defaultLimits.segmentBytes); err != nil {
 		return nil, err
 	}
@@ -80,6 +81,22 @@ func OpenKeyShares(fsys disk.FS, dir string, epoch uint64, key [32]byte) (*KeySh
 	}
 	k.loss = found.Loss
 	return k, nil
+}
+
+// Unlock gives k its key.
+func (k *KeyShares) Unlock(epoch uint64, key *[32]byte) error {
+	secret := digest.Sum(digest.KeyShareCipher, key[:], digest.U64(epoch))
+	defer clear(secret[:])
+	block, err := aes.NewCipher(secret[:])
+	if err != nil {
+		return err
+	}
+	// Random nonces, because a counter would repeat on a disk that was rolled back.
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err == nil {
+		k.aead.Store(&aead)
+	}
+	return err
 }
 
 // held is what a dealer holds of one batch. A refused trade's share is zero. The shares
