@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
@@ -44,7 +43,7 @@ func (p *Proposal) CheckVersion(inForce uint32) error {
 
 // AnchorSitting has the proposal anchor the committee that o has surveyed.
 func (p *Proposal) AnchorSitting(ctx context.Context, o *status.Observer) error {
-	t, err := o.Trail(ctx, nil, math.MaxInt)
+	t, err := o.AnchoredTrail(ctx)
 	if err != nil {
 		return err
 	}

@@ -18,9 +18,24 @@ import (
 // Trail returns the pages from a pin, or from genesis if that is nil, to the latest
 // committee that a survey has proven. It stops short once it has gone by seals for limit epochs.
 func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int) (*ledger.Trail, error) {
+	return o.trail(ctx, pin, nil, limit)
+}
+
+// AnchoredTrail is a Trail from genesis that goes by the newest anchor. A Trail takes that from any one node, which may lag.
+func (o *Observer) AnchoredTrail(ctx context.Context) (*ledger.Trail, error) {
+	return o.trail(ctx, nil, o.NewestAnchor(ctx), math.MaxInt)
+}
+
+// trail first crosses an anchor, unless that is nil.
+func (o *Observer) trail(ctx context.Context, pin *committee.Summary, anchor *ledger.Decree, limit int) (*ledger.Trail, error) {
 	t, goal := &ledger.Trail{Verifier: ledger.NewVerifier(o.Genesis)}, o.verifier.Pin()
 	t.PinTo(pin)
 	t.Heed(o.succession())
+	if epoch := anchor.AnchoredEpoch(); epoch > 0 && epoch <= goal.Epoch {
+		if err := o.crossAnchor(ctx, t, anchor); err != nil {
+			return nil, code.Unavailable.Errorf("no node proves the anchored committee of epoch %d; try again when more can be reached", epoch)
+		}
+	}
 	if err := follow.Retrace(ctx, o.sources(), t, goal.Epoch, limit); err != nil {
 		return nil, err
 	}
@@ -31,6 +46,24 @@ func (o *Observer) Trail(ctx context.Context, pin *committee.Summary, limit int)
 		return nil, errFork(t.Pin().Epoch)
 	}
 	return t, ctx.Err()
+}
+
+// crossAnchor takes a trail from genesis to the committee that an anchor names.
+func (o *Observer) crossAnchor(ctx context.Context, t *ledger.Trail, anchor *ledger.Decree) error {
+	page, err := fromAnyNode(ctx, o, func(ctx context.Context, from remote.Node) (*ledger.Page, error) {
+		proof, err := from.Committee(ctx, anchor.AnchoredEpoch())
+		if err != nil {
+			return nil, err
+		}
+		page, trial := &ledger.Page{Anchor: anchor, Committee: proof}, ledger.NewVerifier(o.Genesis)
+		trial.Heed(o.succession())
+		_, err = trial.Cross(page)
+		return page, err
+	})
+	if err == nil {
+		_, err = t.Cross(page)
+	}
+	return err
 }
 
 // succession returns the latest that surveys have proven.
@@ -81,7 +114,12 @@ func (o *Observer) hasRival(ctx context.Context, c *ledger.ProvenCommittee) (fou
 
 // AnchorFile lists every committee up to the latest that a survey has proven: by the newest anchor, and from there by seals.
 func (o *Observer) AnchorFile(ctx context.Context) (*ledger.AnchorFile, error) {
-	t, err := o.Trail(ctx, nil, math.MaxInt)
+	return o.list(ctx, o.NewestAnchor(ctx))
+}
+
+// list is AnchorFile, by way of a given anchor, or if that is nil of any that a node has.
+func (o *Observer) list(ctx context.Context, anchor *ledger.Decree) (*ledger.AnchorFile, error) {
+	t, err := o.trail(ctx, nil, anchor, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +152,7 @@ func (o *Observer) checkPast(ctx context.Context, c *ledger.ProvenCommittee) err
 		return nil
 	}
 	if f := o.listed.Load(); f == nil || uint64(len(f.Lineage)) < c.Epoch {
-		_, err, _ := o.listing.Do("", func() (any, error) { return o.AnchorFile(ctx) })
+		_, err, _ := o.listing.Do("", func() (any, error) { return o.list(ctx, nil) })
 		if err != nil {
 			return err
 		}

@@ -92,3 +92,33 @@ func TestOldVotingKeysPutNoCommitteeInAnAnchor(t *testing.T) {
 		})
 	}
 }
+
+// In a laggingNetwork the founder that answers first has not seen the anchor.
+type laggingNetwork struct{ forkedNetwork }
+
+func (n laggingNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Anchor && to.Key == n.chain.Genesis.Founders().Seats[0].Key {
+		return wire.Marshal(new(remote.AnchorReply)), nil
+	}
+	if m == remote.Lineage {
+		return remotetest.Handovers(n.chain, m, request)
+	}
+	return n.forkedNetwork.Call(ctx, to, m, request)
+}
+
+func TestANodeThatLagsHidesNoAnchor(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Handover()
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Anchor(2)}})
+	bubble.Test(t, func(t *testing.T) {
+		for range 20 { // nodes take their turns at random
+			o := &Observer{Genesis: l.Genesis, links: laggingNetwork{forkedNetwork{chain: l, own: l.Proven(2)}}, verifier: l.Verifier()}
+			if f, err := o.AnchorFile(t.Context()); err != nil || f.Decree.AnchoredEpoch() != 2 {
+				t.Fatalf("the file does not rest on the anchor: %v", err)
+			}
+			if trail, err := o.AnchoredTrail(t.Context()); err != nil || len(trail.Since) > 0 {
+				t.Fatalf("the anchored committee would be anchored again: %v", err)
+			}
+		}
+	})
+}
