@@ -105,6 +105,45 @@ func TestAVolumeThatHangsKeepsNoSecretInMemoryOrOnTheOther(t *testing.T) {
 	})
 }
 
+// The start holds the Sentry's lock for as long as the key's volume hangs. The node has keys of two epochs that are over, and of the sitting one.
+func TestAStartThatHangsLeavesNoOldSecretOnTheSoundVolume(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	for l.State.Committee.Epoch < 4 {
+		l.Handover()
+	}
+	l.Add(ledger.Proposal{Offers: []ledger.Offer{l.Offer(nil, l.Draft())}})
+	saved := handover.Saved{Ledger: l.Genesis.ID(), Identity: l.State.Committee.Seats[0].Key}
+	for epoch := uint64(2); epoch <= 4; epoch++ {
+		saved.Secrets = append(saved.Secrets, &handover.Secrets{Epoch: epoch, Seated: true})
+	}
+	bubble.Test(t, func(t *testing.T) {
+		mem := disktest.NewMem()
+		if err := errors.Join(disk.MakeDir(mem, "/data"), disk.MakeDir(mem, "/keys"), ringOn(mem).Save(saved.Marshal())); err != nil {
+			t.Fatal(err)
+		}
+		volume := hanging{mem, new(atomic.Bool), make(chan struct{})}
+		volume.hangs.Store(true)
+		honest := func(string) story { return story{sits: 4, claims: ahead(4), block: l.Block(l.Proven(4).First)} }
+		s := NewSentry(Config{
+			Genesis: l.Genesis, ID: saved.Identity, Network: toldNetwork{honestNetwork{Ledger: l}, honest}, Log: slog.New(slog.DiscardHandler),
+			Files: Files{FS: mem, Dir: "/data", KeyFS: volume, Key: "/keys/key"},
+		}, nil)
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		defer close(volume.free)
+		defer s.lock()()
+		running.Go(func() { s.Run(ctx) })
+		time.Sleep(time.Minute)
+		for path, want := range map[string]error{"/data/secrets-2": disk.ErrBlank, "/data/secrets-3": disk.ErrBlank, "/data/secrets-4": nil} {
+			if err := disk.Verify(mem, path); !errors.Is(err, want) {
+				t.Errorf("%s: %v, and not %v", path, err, want)
+			}
+		}
+	})
+}
+
 // In an honestNetwork every node has a whole ledger.
 type honestNetwork struct {
 	peer.Network

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,8 @@ type Sentry struct {
 	first  atomic.Uint64 // the epochs before it are proven to be over
 	voided atomic.Uint64 // the last attempt that is proven to have lapsed
 
-	pulses [2]pulse // of the place's sides
+	pulses  [2]pulse // of the place's sides
+	erasing sync.WaitGroup
 
 	turn   chan struct{} // held while a Keeper opens, and while secrets are erased
 	keeper *Keeper       // the one that is open, or nil
@@ -74,6 +76,7 @@ func (s *Sentry) Serve(ctx context.Context, w Ward) {
 
 // Run watches until ctx ends.
 func (s *Sentry) Run(ctx context.Context) {
+	defer s.erasing.Wait()
 	var asking *inquiry
 	defer func() { asking.end() }()
 	var caughtUp bool
@@ -144,14 +147,16 @@ func (s *Sentry) oldest() (held holding, ok bool) {
 	return held, ok
 }
 
-// succeeded acts on the proof that the committee of an epoch has sealed a block.
+// succeeded acts on the proof that the committee of an epoch has sealed a block. It waits for no disk, so that later epochs are still watched.
 func (s *Sentry) succeeded(epoch uint64) {
 	s.c.Log.Info("the next committee has sealed a block, so an epoch's secrets go before this node has caught up", "epoch", epoch-1)
 	s.first.Store(epoch)
 	if w := s.ward.Load(); w != nil {
 		w.Succeeded(epoch)
+	} else { // a start that hangs on one volume holds the lock
+		s.erasing.Go(func() { _ = keyring.New(s.c.place()).Blank(epoch) }) // Erase meets any failure again
 	}
-	s.report(s.Erase(epoch))
+	s.erasing.Go(func() { s.report(s.Erase(epoch)) })
 }
 
 func (s *Sentry) report(err error) {

@@ -353,6 +353,13 @@ func (r *Ring) Retire(first uint64) error {
 	return r.remove(retired, nil)
 }
 
+// Blank overwrites the files of the epochs before first, on each volume as soon as that lets it. It syncs
+// and removes nothing, so it may run beside the work of another Ring. Retire must follow.
+func (r *Ring) Blank(first uint64) error {
+	_, err := r.blank(func(epoch uint64) bool { return epoch < first }, nil)
+	return err
+}
+
 // Drop durably erases those of an epoch's files that hold only void secrets. Unlike a retired epoch, it may be saved again.
 func (r *Ring) Drop(epoch uint64, void func(*handover.Secrets) bool) error {
 	r.saving.Lock()
