@@ -388,6 +388,10 @@ func TestHoldersAreToldThatVersion3TakesEffectAtOnce(t *testing.T) {
 	if shown := plan.String(); !strings.Contains(shown, "at once") || strings.Contains(shown, "Every node, gateway and member") {
 		t.Errorf("the holders are told:\n%s", shown)
 	}
+	p.Protocol--
+	if plan, err = p.Plan(l.Genesis, nil); err != nil || !strings.Contains(plan.String(), "withdraws") {
+		t.Errorf("the holders are not told that a lower version withdraws it (%v)", err)
+	}
 }
 
 // A holder cannot tell a newcomer's key or address from the writer's own, so the operator must have signed them.
