@@ -38,6 +38,7 @@ const (
 	lockedOut   condition = "locked-out"
 	full        condition = "full"         // it takes no trades, for want of room on its disk
 	damaged     condition = "damaged"      // its history has holes
+	unproven    condition = "unproven"     // it has not shown that it holds its columns, as when its archive is gone
 	joining     condition = "joining"      // a new node that is in no draw yet
 	noQuorum    condition = "no-quorum"    // it is sound, as far as can be seen, and waits for other dealers
 	staleRoster condition = "stale-roster" // a gateway that lacks the roster in force
@@ -162,6 +163,9 @@ func (s *sight) picture(now time.Time) *picture {
 		if outage && line.Condition == lagging && line.Behind <= lagBlocks && line.Missing <= lagColumns {
 			line.Condition = noQuorum
 		}
+		if outage && line.Condition == unproven { // the proof takes other dealers
+			line.Condition = ready
+		}
 		p.Nodes++
 		if line.Condition.ails() {
 			p.Ailing = append(p.Ailing, line)
@@ -220,6 +224,8 @@ func (s *sight) node(n placedNode) node {
 		line.Condition = damaged
 	case lacksKeys:
 		line.Condition = keyless
+	case a.Owes:
+		line.Condition = unproven
 	}
 	return line
 }

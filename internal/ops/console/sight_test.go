@@ -152,6 +152,23 @@ func TestConditions(t *testing.T) {
 	}
 }
 
+// In an outage no node can prove its columns, and none is to blame for that.
+func TestADealerThatIsNotStockedIsNotShownAsReady(t *testing.T) {
+	for recent, want := range map[bool]int{true: 1, false: 0} {
+		s := newSight(layOut(t).Genesis)
+		owing := healthy(100, remote.Progress{})
+		owing.Owes = true
+		s.prove(100, recent)
+		s.hearSeats(owing, 0)
+		if recent {
+			s.hearSeats(healthy(100, remote.Progress{}), 1, 2, 3, 4, 5, 6)
+		}
+		if p := s.picture(noon); len(p.Ailing) != want || (p.Seats[0].Condition == ready) == recent {
+			t.Errorf("with a quorum: %t, its seat is %+v, and these ail: %+v", recent, p.Seats[0], p.Ailing)
+		}
+	}
+}
+
 // The console and the gateways may well reach both sides of a partition.
 func TestDealersThatReachNoQuorumAreNotAtWork(t *testing.T) {
 	for first, want := range map[int]int{0: 7, 1: 6, 2: 5, 3: 0} { // so many seats are apart from the rest

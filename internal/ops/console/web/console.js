@@ -8,6 +8,7 @@ const conditions = {
   "lagging": { tone: "warn", words: "catching up" },
   "keyless": { tone: "warn", words: "waiting for keys" },
   "damaged": { tone: "warn", words: "holes in its history" },
+  "unproven": { tone: "warn", words: "columns unproven" },
   "joining": { tone: "plain", words: "joining" },
   "no-quorum": { tone: "warn", words: "waiting for a quorum" },
   "stale-roster": { tone: "warn", words: "lacks the roster in force" },
