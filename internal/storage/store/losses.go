@@ -173,8 +173,11 @@ func (s *Store) suspectSegments(from, to uint32) error {
 
 // lastClaimed returns the last record that the store counts on from one place up to another, or a nil key.
 // It passes over suspects, whose failure would be no news. It also forgets the records that have been
-// put again, as a start does with those that no witness covers.
+// put again, as a start does with those that no witness covers. It takes s.mu, since a record that is
+// half entered looks like one of those.
 func (s *Store) lastClaimed(from, to segment.Place) (key []byte, place segment.Place, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for below := placed.at(uint64(to)); ; {
 		entry, err := s.index.last(placed.at(uint64(from)), below)
 		if errors.Is(err, ErrNotFound) {
@@ -209,9 +212,7 @@ func (s *Store) checkLast(from, to segment.Place) error {
 // diskIsAway reports whether the device refuses the newest record too. Refused reads then say nothing about
 // their records, and following them would make suspects of the whole history. s.mu is not held.
 func (s *Store) diskIsAway() bool {
-	s.mu.Lock()
 	key, place, _ := s.lastClaimed(0, math.MaxUint64) // an error stops the store
-	s.mu.Unlock()
 	if key == nil {
 		return true
 	}
