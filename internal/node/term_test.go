@@ -2,6 +2,10 @@ package node
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
@@ -49,4 +54,36 @@ func TestKeysThatWaitForAHungDiskGoWithTheirEpoch(t *testing.T) {
 			t.Errorf("once the disk returns, the opening ends with %v", err)
 		}
 	})
+}
+
+// The sweep of an epoch that has just ended removes files from under the scan.
+func TestKeySharesThatWereSweptAreNotCalledDamaged(t *testing.T) {
+	state := ledgertest.New(t, 4).State
+	for _, over := range []bool{false, true} {
+		mem, epoch, keys := disktest.NewMem(), state.Committee.Epoch, &handover.Keys{Signing: sign.NewKey()}
+		var log strings.Builder
+		rp := &replica{process: &process{Config: Config{FS: mem, Dir: "/data", Log: slog.New(slog.NewTextHandler(&log, nil))}}}
+		rp.view.Store(&view{State: state})
+		dl := &dealer{replica: rp, rotation: &rotation{replica: rp}}
+		for run := range 3 { // each begins a file
+			shares, err := dl.openKeyShares(epoch, keys)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := errors.Join(shares.Put(batch.ID{byte(run)}, nil, make([]group.Scalar, 1)), shares.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		dir := fmt.Sprintf("/data/%s/epoch-%d", KeySharesDir, epoch)
+		files, _ := mem.List(dir)
+		if err := mem.Remove(dir + "/" + slices.Min(files)); err != nil {
+			t.Fatal(err)
+		}
+		if over {
+			dl.rotation.succeeded.Store(epoch + 1)
+		}
+		if _, err := dl.openKeyShares(epoch, keys); strings.Contains(log.String(), "damaged") == over {
+			t.Errorf("the epoch is over: %t; the opening ends with %v, and the log has %q", over, err, &log)
+		}
+	}
 }
