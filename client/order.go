@@ -101,7 +101,9 @@ func (o *Outbox) seek(ctx context.Context, ord *order, under []*Keys) (found boo
 			return false, o.unanswered(err)
 		}
 	}
-	o.seekDated(ord)
+	if err := o.seekDated(ord); err != nil {
+		return false, err
+	}
 	for _, keys := range under {
 		t, err := o.savedBy(ctx, ord, keys)
 		anothers := false

@@ -128,14 +128,14 @@ func (o *Outbox) adopt(path string) error {
 	return os.RemoveAll(path)
 }
 
-// slipsIn returns the paths of the slips in a folder, which need not exist.
+// slipsIn returns the paths of the slips in a folder, which need not exist. It leaves out the unclaimed ones.
 func slipsIn(dir string) (paths []string, _ error) {
 	files, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, f := range files {
-		if strings.HasSuffix(f.Name(), slipSuffix) {
+		if strings.HasSuffix(f.Name(), slipSuffix) && !strings.HasPrefix(f.Name(), datedPrefix) {
 			paths = append(paths, filepath.Join(dir, f.Name()))
 		}
 	}

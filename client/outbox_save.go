@@ -108,7 +108,9 @@ func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Add
 	} else if err != nil {
 		return nil, o.pending(s, err)
 	}
-	if twin := o.datedTwin(markAt(path), byAddress("", s.Draft.To, s.Draft.Body)); twin != nil {
+	if twin, err := o.datedTwin(byAddress("", s.Draft.To, s.Draft.Body), markAt(path)); err != nil {
+		return nil, o.pending(s, err)
+	} else if twin != nil {
 		receipt, err := m.Lookup(ctx, s.ID) // the draft may be saved beside it
 		if errors.Is(err, code.UnknownID) {
 			receipt, err = m.Lookup(ctx, twin.ID) // which checkOwn refuses

@@ -49,6 +49,11 @@ func (o *Outbox) keepAs(ctx context.Context, t *Trade, ofSibling bool) error {
 		case t.mark == nil:
 			path = o.twinPath(keys, t.To, t.Body)
 		case binds && ofSibling:
+			if !t.ID.Undated() {
+				if err := plain.Replace(o.datedPath(*t.mark, keys, t.To, t.Body), wire.Marshal(s)); err != nil {
+					return err
+				}
+			}
 			path, s.position = o.pathIn(besideFolder, *t.mark), t.Position
 			if stamp, err := o.stamp(); err == nil && stamp.State != member.Complete {
 				path = o.pathIn(beforeFolder, *t.mark)

@@ -361,3 +361,32 @@ func TestAnEarlierBuildsDraftIsNotSentBesideItsEqualTrade(t *testing.T) {
 		g.answers(o, body, 2, "")
 	}
 }
+
+func TestALaterTradeOfItsReferenceHidesNoEarlierBuildsTrade(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	o := g.besideAnEarlierBuild()
+	_, err := o.Member().SaveAsEarlierBuild(within(t, ample), "order", counterparty, []byte("another"))
+	g.must(err)
+	g.answers(o, body, 1, client.ErrReplayed)
+}
+
+func TestDeletingTheFoldersOwnSlipsFreesAnEarlierBuildsReference(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	o := g.another(profile, filepath.Join(profile, "outbox"))
+	_, err := o.Member().SaveAsEarlierBuild(within(t, ample), "order", counterparty, body)
+	g.must(err)
+	g.answers(o, body, 1, client.ErrReplayed)
+	g.must(exec.Command("find", filepath.Join(profile, "outbox"), "-maxdepth", "1", "-name", "*.slip", "-delete").Run())
+	g.answers(g.another(profile, filepath.Join(profile, "outbox")), body, 2, "")
+}
+
+func TestASlipThatWasDeletedBeforeTheUpgradeFreesItsReference(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 663, `gets position 1 and replayed`, func(t *testing.T) {
+		g := newGrid(t)
+		g.answers(g.besideAnEarlierBuild(), body, 2, "")
+	})
+}

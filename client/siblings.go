@@ -31,28 +31,6 @@ func errOfSibling(t *Trade) error {
 		"If this is a retry, that trade stands, and `sealed member recover` adopts it. If it is a second trade, give it another reference", maker, t.ID)
 }
 
-// datedTwin returns a trade that equals an order, if an earlier build made it and it may be a sibling's. Its ID is random, so the ledger would not drop a retry.
-func (o *Outbox) datedTwin(mark share.Mark, ord *order) *Trade {
-	s, err := o.load(o.pathIn(besideFolder, mark))
-	if err != nil || s.ID.Undated() || !o.isTradeOf(ord, s) || o.lists(mark, s.ID) || o.freedBySibling(s.ID) {
-		return nil
-	}
-	return &Trade{Entry: Entry{ID: s.ID}}
-}
-
-// seekDated gives an order its datedTwin, under any spelling of a typed reference.
-func (o *Outbox) seekDated(ord *order) {
-	references := []string{ord.Reference}
-	if ord.Typed {
-		references = append(references, Spellings(ord.Reference)...)
-	}
-	for _, reference := range references {
-		if ord.ofSibling == nil && !ord.Common {
-			ord.ofSibling = o.datedTwin(markOf(reference), ord)
-		}
-	}
-}
-
 // outgoing returns a slip's draft as this outbox sends it.
 func (o *Outbox) outgoing(s *slip) *Draft {
 	return &Draft{

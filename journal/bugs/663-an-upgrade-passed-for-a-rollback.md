@@ -1,6 +1,6 @@
 # 663. An upgrade passed for a rollback
 
-**Status: fixed.**
+**Status: fixed in part.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -10,8 +10,15 @@
 
 **Fix.** An outbox with no other sign of a rollback keeps such a trade among its siblings'. Another body under that reference is a new trade. An equal one is refused as `replayed`, with the receipt, until `member recover` adopts it or the reference is freed. Ignoring these trades, as e4252846 did, would double the retry of a disk image.
 
-Two testers, both models, doubled a trade with the first form of this fix: by another spelling of the reference, and by an unsent draft of e4252846. Both now meet that refusal too.
+Two testers, both models, broke the first forms of this fix in five ways, which are mended.
 
-**Cost.** The standing order is refused once, unless `member recover --complete` was run at the upgrade. A disk image that is not recovered saves another body under a reference that e4252846 used, now on a short ledger too ([316](316-a-disk-image-doubles-a-debt.md)). If that image has a request in the agent's queue that e4252846 went on to save, the agent lists it as failed, with `saved_as`.
+- Another spelling of the reference, and an unsent draft of e4252846, doubled the trade.
+- So did a later trade under the same reference, which took the slip's place. The refusal now rests on a second slip, which is named for the trade's content.
+- Deleting only the folder's own slips left the standing order refused every week. That second slip lies among them.
+- The agent withdrew such a request as unsent, since it ignored what the ledger had just said.
 
-**Tests.** `TestAnEarlierBuildsTradeTakesNoOtherOutboxsReference`, `TestAnEarlierBuildsEqualTradeIsNeitherRepeatedNorPassedOff`, `TestARecoveryAdoptsAnEarlierBuildsTradeBesideAnOlderSlip`, `TestAnEarlierBuildsTradeIsFoundHoweverItIsSpelled`, `TestAnEarlierBuildsDraftIsNotSentBesideItsEqualTrade`.
+**Left.** The standing order is refused until the slips are next deleted, unless `member recover --complete` was run at the upgrade. Its files are those of a disk image's retry.
+
+**Cost.** An agent's 3,000 new trades took 17.8, 17.5 and 18.3 s with the first form, against 16.4, 15.9 and 15.5 s for 2d249525 in turn. Once an outbox with no siblings skipped the look for such trades, they took 17.0, 17.7 and 17.4 s, against 17.7, 18.7 and 17.9 s. A disk image that is not recovered saves another body under a reference that e4252846 used, now on a short ledger too ([316](316-a-disk-image-doubles-a-debt.md)). If that image has a request in the agent's queue that e4252846 went on to save, the agent lists it as failed, with `saved_as`.
+
+**Tests.** `TestAnEarlierBuildsTradeTakesNoOtherOutboxsReference`, `TestAnEarlierBuildsEqualTradeIsNeitherRepeatedNorPassedOff`, `TestARecoveryAdoptsAnEarlierBuildsTradeBesideAnOlderSlip`, `TestAnEarlierBuildsTradeIsFoundHoweverItIsSpelled`, `TestAnEarlierBuildsDraftIsNotSentBesideItsEqualTrade`, `TestALaterTradeOfItsReferenceHidesNoEarlierBuildsTrade`, `TestDeletingTheFoldersOwnSlipsFreesAnEarlierBuildsReference`, `TestARequestThatOnlyTheLedgerKnowsIsNotWithdrawn`. `TestASlipThatWasDeletedBeforeTheUpgradeFreesItsReference` is expected to fail.

@@ -248,9 +248,12 @@ func (q *queue) askLedger(ctx context.Context, e *entry) error {
 	ctx, cancel := context.WithTimeout(ctx, leastLookup)
 	defer cancel()
 	var r request
-	err := q.load(e.Ticket, &r)
+	unsent, err := false, q.load(e.Ticket, &r)
 	if err == nil {
-		_, err = q.sender.provenUnsent(ctx, &r)
+		unsent, err = q.sender.provenUnsent(ctx, &r)
+	}
+	if err == nil && !unsent {
+		return errInDoubt.Errorf("the ledger may have this trade, so it stays queued until it has its outcome")
 	}
 	if err != nil && e.inherited {
 		return errInDoubt.Errorf("an earlier run queued this trade, and only the ledger can say whether it was saved since, so it stays queued (%v)", err)

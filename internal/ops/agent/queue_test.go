@@ -26,6 +26,7 @@ type fakeLedger struct {
 	up      chan struct{}
 	refusal error
 	drafted bool
+	twin    bool // the ledger has an equal trade, for which the outbox has no slip
 
 	mu       sync.Mutex
 	attempts []time.Time
@@ -35,7 +36,9 @@ type fakeLedger struct {
 
 func newFakeLedger() *fakeLedger { return &fakeLedger{up: make(chan struct{})} }
 
-func (l *fakeLedger) provenUnsent(context.Context, *request) (bool, error) { return !l.drafted, nil }
+func (l *fakeLedger) provenUnsent(context.Context, *request) (bool, error) {
+	return !l.drafted && !l.twin, nil
+}
 
 func (l *fakeLedger) mayBeSaved(string) bool  { return l.drafted }
 func (l *fakeLedger) drainGap() time.Duration { return gridGap }
@@ -290,6 +293,19 @@ func TestWhatCannotBeKeptIsRefusedAndNeverSent(t *testing.T) {
 		stop()
 		if unwritten == nil || !errors.Is(tooMany, code.NoRoom) || len(l.attempts) > 0 {
 			t.Errorf("got %v and %v, and made %d attempts", unwritten, tooMany, len(l.attempts))
+		}
+	})
+}
+
+func TestARequestThatOnlyTheLedgerKnowsIsNotWithdrawn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newFakeLedger()
+		l.twin = true
+		q, _ := startQueue(t, t.TempDir(), l)
+		e := add(t, q, "a")
+		time.Sleep(time.Second)
+		if err := q.withdraw(t.Context(), e.Ticket); !errors.Is(err, errInDoubt) {
+			t.Errorf("the withdrawal gives %v", err)
 		}
 	})
 }
