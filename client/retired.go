@@ -121,6 +121,9 @@ func (m *Member) heldBack(ctx context.Context, d *Draft) (*Receipt, error) {
 		return m.receiptOfRetired(ctx, d.ID(), retired)
 	}
 	_, _, err := m.RosterInForce(ctx)
+	if code.Of(err) == code.StaleRoster && ctx.Err() != nil { // one silent gateway is enough for that, and a repeat mends it
+		err = code.Unavailable.Errorf("the call ended before the roster in force had come, so save the trade again (%v)", err)
+	}
 	return nil, err
 }
 

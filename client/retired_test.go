@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -161,5 +162,29 @@ func TestASaveThatWaitsOutASilenceSendsNothingToARetiredKey(t *testing.T) {
 				t.Errorf("the trade gives %v", err)
 			}
 		})
+	})
+}
+
+func TestASaveWhoseTimeEndsWhileItFetchesTheRosterIsUnavailable(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		g, p := newSimulatedGrid(t)
+		p.expect(arrives, nil)
+		g.replaceKeys("carl", newBob)
+		p.set(vice{gate: func(ctx context.Context, procedure string) error {
+			if strings.Contains(procedure, "Roster") {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}})
+		m := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author)
+		draft, err := m.Prepare(counterparty, body)
+		g.must(err)
+		if _, err := m.Save(within(t, 10*time.Second), draft); client.CodeOf(err) != client.ErrUnavailable || p.count(submits) > 0 {
+			t.Errorf("it sent %d copies, and gives %v", p.count(submits), err)
+		}
+		p.set(vice{})
+		_, err = m.Save(t.Context(), draft)
+		g.must(err)
 	})
 }
