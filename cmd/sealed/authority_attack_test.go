@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -223,21 +224,20 @@ func TestStandbysConfirmARevocation(t *testing.T) {
 
 	check(t, c.Signal(syscall.SIGSTOP, honest...))
 	defer c.Signal(syscall.SIGCONT, honest...)
-	t.Run("unheard", func(t *testing.T) {
-		for name, command := range map[string][]string{
-			"apply":   {"authority", "apply", "--timeout", "6s", revocation},
-			"propose": {"authority", "propose", "call-round", "--out", filepath.Join(t.TempDir(), "proposal.json")},
-			"status":  {"status"},
-		} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				out, err := c.run(c.public(command...)...)
-				if err == nil || !strings.Contains(out, "unknown") {
-					t.Errorf("with only liars to hear: %v: %s", err, out)
-				}
-			})
-		}
-	})
+	var unheard sync.WaitGroup // parallel subtests would wait for other tests to end, while the cluster's time runs out
+	for _, command := range [][]string{
+		{"authority", "apply", "--timeout", "6s", revocation},
+		{"authority", "propose", "call-round", "--out", filepath.Join(t.TempDir(), "proposal.json")},
+		{"status"},
+	} {
+		unheard.Go(func() {
+			out, err := c.run(c.public(command...)...)
+			if err == nil || !strings.Contains(out, "unknown") {
+				t.Errorf("sealed %v, with only liars to hear: %v: %s", command, err, out)
+			}
+		})
+	}
+	unheard.Wait()
 	check(t, c.Signal(syscall.SIGCONT, honest...))
 
 	c.apply(revocation)
