@@ -200,6 +200,31 @@ func TestAnOldCountOfLostTradesHidesNoNewWriteOff(t *testing.T) {
 	}
 }
 
+// As above, but the office has been filled again, so it has trade 1 and no record that it ever lacked it.
+func TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 689, `an old count passes`, func(t *testing.T) {
+		g := newMarket(t)
+		g.Trade(1, 100)
+		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
+		ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
+		refilled, err := books.Open(ctx, path, g.Genesis.ID())
+		g.must(err)
+		g.must(refilled.Follow(ctx, endingNow{m}), refilled.Close())
+		g.Trade(1, 100)
+		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 2, Last: 3}}})
+		g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+		contact, _ := g.runOfficeOn(path)
+		p := someDay
+		p.AccountedFor = 1
+		if summary, err := office.New(m, contact).Statement(ctx, p, nil); err == nil && summary.LastLost == 2 {
+			t.Error("an old count passes for a later write-off")
+		} else if !errors.Is(err, client.ErrWrittenOff) {
+			t.Errorf("the statement ends with %+v and %v", summary, err)
+		}
+	})
+}
+
 // endingNow is a ledger that ends.
 type endingNow struct{ *client.Member }
 

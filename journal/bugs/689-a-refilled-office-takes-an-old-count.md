@@ -1,0 +1,13 @@
+# 689. An office that was filled again takes an old `--lost` for later write-offs
+
+**Status: open.**
+
+**Found by.** An independent tester, a model, on real processes.
+
+**How it shows.** 24 trades were written off, and a monthly job got `--lost 24`. They returned. Others were written off, and the office filled an empty database. The job, which had no `--lost-through`, exited with 0 and lacked a deal. With its old database the office fails it.
+
+**Cause.** A count is called unclear only if the database has a record of a return.
+
+**Tried.** The caller reads the write-offs from the ledger, and calls the count unclear if the office has any trade among them before the last lost one. That makes the test below pass. By reading, it also fails a true `--lost` at every office that read part of a span before it was written off, where nothing has returned. That breaks scripts that follow the documents, and there was no time left to have it tested, so it was not kept.
+
+**Test.** `TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain` is expected to fail.
