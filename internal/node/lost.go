@@ -95,6 +95,11 @@ func (bf *backfill) noteFailure(gap store.Gap, cause error) {
 	if !bf.backlog.Failed(time.Now(), gap, short.found) || !bf.metrics.blames.Allow() {
 		return
 	}
+	if manifest, _ := bf.store.Has(gap.Batch); !manifest {
+		bf.Log.Warn("the other nodes cannot supply a manifest, which no write-off makes up for; see the runbook's section \"Damage on every node\"",
+			"batch", gap.Batch, "height", gap.Height, "error", cause)
+		return
+	}
 	positions, _ := bf.store.Positions(gap) // an error stops the store
 	bf.Log.Warn("the other nodes cannot supply a batch; see the runbook's section \"Lost batch\"",
 		"batch", gap.Batch, "height", gap.Height, "positions", positions.String(),

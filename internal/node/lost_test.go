@@ -115,6 +115,25 @@ func TestAPageOfLostBatchesDoesNotHideTheNextGap(t *testing.T) {
 	})
 }
 
+// A write-off cannot be undone, and would not bring the manifest back.
+func TestALostManifestIsNotTakenForALostBatch(t *testing.T) {
+	l, history := ledgertest.New(t, 4), emptyHistory(t)
+	bubble.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		n := bare(l, l.State.Committee.Seats[0].Key)
+		n.store, n.Log = history, slog.New(slog.NewTextHandler(&log, nil))
+		n.metrics = newMetrics(n)
+		defer n.sources.fetcher.Close()
+		for range 2 {
+			n.backfill.noteFailure(store.Gap{Height: 1, Batch: batch.ID{1}}, code.Unavailable)
+			time.Sleep(backlog.StuckAfter)
+		}
+		if !bytes.Contains(log.Bytes(), []byte("Damage on every node")) || bytes.Contains(log.Bytes(), []byte("Lost batch")) {
+			t.Errorf("the log has %q", &log)
+		}
+	})
+}
+
 // waitingForLostBatches runs a test on a dealer of a new committee that can get no column, and that has searched
 // for long enough, in simulated time, to report it. Each batch has one trade. It holds those at odd positions, and lacks the others.
 func waitingForLostBatches(t *testing.T, cutOff bool, batches int, test func(*testing.T, *ledgertest.Ledger, *node)) {
