@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/ops/books"
 	"tidewater.example/sealed/internal/ops/books/markettest"
 	"tidewater.example/sealed/office"
@@ -63,6 +64,24 @@ func closeAsTradesReturn(t *testing.T, period office.Period) {
 			for _, c := range closings {
 				check(c, trades)
 			}
+		}
+	})
+}
+
+func TestCorrectionsTellOfTheEndingOfADealThatIsWrittenOff(t *testing.T) {
+	knownbug.Fails(t, 688, `the cancellation changes nothing`, func(t *testing.T) {
+		m := markettest.New(t, names...)
+		terms := markettest.Terms("ann", "bob", 1)
+		trades := writeOff(markettest.Number(1, m.Deal(terms), m.Cancel(terms)), func(position uint64) bool { return position == 1 })
+		b := open(t, markettest.Databases["SQLite"](t), m, trades...)
+		p := office.Period{From: terms.Start, To: terms.End, AsOf: 1, AccountedFor: 1}
+		through := func(position uint64) office.Summary {
+			summary, err := b.Corrections(t.Context(), p, position, func(*office.Correction) error { return nil })
+			must(t, err)
+			return *summary
+		}
+		if through(1) == through(2) {
+			t.Error("the cancellation changes nothing in the answer")
 		}
 	})
 }
