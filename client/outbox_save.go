@@ -111,14 +111,7 @@ func (o *Outbox) receipt(ctx context.Context, path string, s *slip, from, to Add
 	if twin, err := o.datedTwin(byAddress("", s.Draft.To, s.Draft.Body), markAt(path)); err != nil {
 		return nil, o.pending(s, err)
 	} else if twin != nil {
-		receipt, err := m.Lookup(ctx, s.ID) // the draft may be saved beside it
-		if errors.Is(err, code.UnknownID) {
-			receipt, err = m.Lookup(ctx, twin.ID) // which checkOwn refuses
-		}
-		if err != nil {
-			return nil, o.pending(s, err)
-		}
-		return receipt, nil
+		return o.receiptBesideTwin(ctx, path, s, twin)
 	}
 	return m.Save(ctx, o.outgoing(s))
 }

@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,6 +67,11 @@ func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
 			deleteSlips(g, profile)
 			return profile
 		},
+		"an earlier build has given the receipt": func(g *grid, profile string) string {
+			g.order(profile, "order", body)
+			g.loseSlips(profile)
+			return profile
+		},
 		"a pruned outbox is moved": func(g *grid, profile string) string {
 			g.order(profile, "order", body)
 			g.tidy(profile)
@@ -85,7 +92,8 @@ func TestNoSearchRevivesAReferenceThatWasFreed(t *testing.T) {
 				o.WaitUpTo(ample)
 				g.answers(o, body, 2, "")
 			}
-			if name == "the receipt never came" || name == "a recovery from the start covers it" || strings.HasPrefix(name, "a pruned outbox") {
+			open := []string{"the receipt never came", "a recovery from the start covers it", "an earlier build has given the receipt"}
+			if slices.Contains(open, name) || strings.HasPrefix(name, "a pruned outbox") {
 				knownbug.Fails(t, 550, `gets position 1 and <nil>`, ordersAgain)
 			} else {
 				ordersAgain(t)
@@ -345,20 +353,31 @@ func TestAnEarlierBuildsTradeIsFoundHoweverItIsSpelled(t *testing.T) {
 	}
 }
 
+// A gateway may hold the draft, and the equal trade may be a sibling's, so neither a refusal nor that receipt would be true.
 func TestAnEarlierBuildsDraftIsNotSentBesideItsEqualTrade(t *testing.T) {
 	t.Parallel()
-	for _, saved := range []bool{false, true} {
-		g := newGrid(t)
+	for _, outcome := range []string{"it arrives", "it stands", "a second trade"} {
+		g, ctx := newGrid(t), within(t, ample)
 		o := g.besideAnEarlierBuild()
 		draft, err := o.DraftAsEarlierBuild("order", counterparty, body)
 		g.must(err)
-		if !saved {
-			g.answers(o, body, 1, client.ErrReplayed)
-			continue
+		r, advice := o.SubmitTo(ctx, "order", "bob", always(body))
+		if r != nil || client.IsFinal(advice) || !errors.Is(advice, client.ErrBadConfig) {
+			t.Fatalf("the retry gives %v", advice)
 		}
-		_, err = o.Member().Save(within(t, ample), draft)
-		g.must(err)
-		g.answers(o, body, 2, "")
+		paths := regexp.MustCompile(`remove (.*?\.slip)`).FindAllStringSubmatch(advice.Error(), -1)
+		switch outcome {
+		case "it arrives":
+			_, err = o.Member().Save(ctx, draft)
+			g.must(err)
+			g.answers(o, body, 2, "")
+		case "it stands":
+			g.must(os.Remove(paths[0][1]))
+			g.answers(o, body, 1, client.ErrReplayed)
+		default:
+			g.must(os.Remove(paths[1][1]))
+			g.answers(o, body, 2, "")
+		}
 	}
 }
 

@@ -21,6 +21,6 @@ A full disk let 10 of 135 orders pass unsaved, since a failure to list a trade w
 
 - The outbox kept only `stamp`, and was then moved or recovered.
 - `recover --from` covered the trade, as the message for a damaged slip advises, and now says. Passing over listed trades was weighed, but what damages one slip can lose others, whose retries would then double.
-- The slip was deleted before its receipt came, or e4252846 saved its draft, and no retry followed.
+- The slip was deleted before its receipt came, or e4252846 saved its draft, and this build never retried it.
 
-**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, of which four cases are expected to fail, `TestNoReceiptIsGivenUntilItsUseIsListed`, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.
+**Tests.** `TestNoSearchRevivesAReferenceThatWasFreed`, of which five cases are expected to fail, `TestNoReceiptIsGivenUntilItsUseIsListed`, `TestRemovingADamagedDraftDoesNotDoubleItsTrade`, `TestASnapshotFromBeforeADraftDoublesNothing`, `TestDeletingAVoidTradesSlipFreesItsReference`.

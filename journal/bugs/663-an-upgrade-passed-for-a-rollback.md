@@ -10,11 +10,12 @@
 
 **Fix.** An outbox with no other sign of a rollback keeps such a trade among its siblings'. Another body under that reference is a new trade. An equal one is refused as `replayed`, with the receipt, until `member recover` adopts it or the reference is freed. Ignoring these trades, as e4252846 did, would double the retry of a disk image.
 
-Two testers, both models, broke the first forms of this fix in five ways, which are mended.
+Two testers, both models, broke the first forms of this fix in six ways, which are mended.
 
 - Another spelling of the reference, and an unsent draft of e4252846, doubled the trade.
 - So did a later trade under the same reference, which took the slip's place. The refusal now rests on a second slip, which is named for the trade's content.
 - Deleting only the folder's own slips left the standing order refused every week. That second slip lies among them.
+- A kept draft was refused for good while a gateway still held it, so its caller traded again. Giving it the equal trade's receipt was tried, and lost an order that had never left. It now stays in doubt, with `bad_config` and the file to remove for either meaning. An agent keeps it queued meanwhile.
 - The agent withdrew such a request as unsent, since it ignored what the ledger had just said.
 
 **Left.** The standing order is refused until the slips are next deleted, unless `member recover --complete` was run at the upgrade. Its files are those of a disk image's retry.
