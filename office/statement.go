@@ -96,7 +96,9 @@ type Summary struct {
 	Returned      uint64 `json:"returned,omitzero"`        // those of Lost that have been recovered since, and so are among the corrections
 	Spared        uint64 `json:"-"`                        // trades up to a given AsOf that count although they are written off, by the ledger's own word
 	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
+	Unmatched     uint64 `json:"unmatched,omitzero"`       // cancellations and voids after AsOf of deals, of any period, that written-off trades may have accepted
 
+	FirstUnmatched uint64 `json:"first_unmatched,omitzero"` // the position of the first of Unmatched
 	LastLost       uint64 `json:"last_lost,omitzero"`       // the position of the last of Lost
 	LastLostSince  uint64 `json:"last_lost_since,omitzero"` // and of LostSince
 	FirstRecovered uint64 `json:"first_recovered,omitzero"` // the first trade that is no longer among those, if it lies before one that is

@@ -117,6 +117,7 @@ func (c *statementCommand) report(s *office.Summary, accountedFor uint64) {
 	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
 	say(totals && s.LastLost > c.LostThrough, "With --lost-through %d, that number stands for no later trade.", s.LastLost)
 	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
+	say(s.Unmatched > 0, "Deals of any period that this office lacks, and that were cancelled or voided since position %d: %d. If you billed one by hand, take it back; `sealed settle --from %d` has their terms.", s.AsOf, s.Unmatched, s.FirstUnmatched)
 	say(s.Returned > 0, "Trades that were written off at position %d, and have been recovered since: %d. They count in --corrections, so take back what you billed for them by hand.", s.AsOf, s.Returned)
 	say(s.Spared > 0, "Trades up to position %d that are written off, and that this office has all the same: %d. They count in the statement, and are no corrections.", s.AsOf, s.Spared)
 	say(accountedFor > lost, "--lost is %d, but the trades written off are %d. One that has been recovered counts like any other, so do not bill it by hand too.", accountedFor, lost)

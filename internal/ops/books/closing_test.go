@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/ops/books"
 	"tidewater.example/sealed/internal/ops/books/markettest"
 	"tidewater.example/sealed/office"
@@ -68,22 +67,22 @@ func closeAsTradesReturn(t *testing.T, period office.Period) {
 	})
 }
 
-func TestCorrectionsTellOfTheEndingOfADealThatIsWrittenOff(t *testing.T) {
-	knownbug.Fails(t, 688, `the cancellation changes nothing`, func(t *testing.T) {
-		m := markettest.New(t, names...)
-		terms := markettest.Terms("ann", "bob", 1)
-		trades := writeOff(markettest.Number(1, m.Deal(terms), m.Cancel(terms)), func(position uint64) bool { return position == 1 })
-		b := open(t, markettest.Databases["SQLite"](t), m, trades...)
-		p := office.Period{From: terms.Start, To: terms.End, AsOf: 1, AccountedFor: 1}
-		through := func(position uint64) office.Summary {
-			summary, err := b.Corrections(t.Context(), p, position, func(*office.Correction) error { return nil })
-			must(t, err)
-			return *summary
+func TestCorrectionsCountTheEndingOfADealThatIsWrittenOff(t *testing.T) {
+	m := markettest.New(t, names...)
+	terms := markettest.Terms("ann", "bob", 1)
+	trades := writeOff(markettest.Number(1, m.Deal(terms), m.Cancel(terms)), func(position uint64) bool { return position == 1 })
+	b := open(t, markettest.Databases["SQLite"](t), m, trades...)
+	for _, c := range []struct {
+		member           string
+		from             time.Time
+		unmatched, first uint64
+	}{{"", terms.Start, 1, 2}, {"ann", terms.Start, 1, 2}, {"cho", terms.Start, 0, 0}, {"", terms.Start.AddDate(0, 1, 0), 1, 2}} {
+		p := office.Period{From: c.from, To: c.from.Add(time.Hour), AsOf: 1, AccountedFor: 1, Member: c.member}
+		summary, err := b.Corrections(t.Context(), p, b.Position(), nil)
+		if err != nil || summary.Unmatched != c.unmatched || summary.FirstUnmatched != c.first {
+			t.Errorf("for %+v, they end with %+v and %v", c, summary, err)
 		}
-		if through(1) == through(2) {
-			t.Error("the cancellation changes nothing in the answer")
-		}
-	})
+	}
 }
 
 func TestAnInboxNamesWhatHasReturnedBehindItsCursor(t *testing.T) {

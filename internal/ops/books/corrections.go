@@ -146,7 +146,7 @@ func (r *review) between(v *view, first, last int64) (page []office.Correction, 
 	var e ending
 	var endings []ending
 	err = v.added(&e, first, last, func() {
-		if v.trusting || e.start < r.period.to && e.start+e.class > r.period.from {
+		if v.trusting || r.lacksTrades() || e.start < r.period.to && e.start+e.class > r.period.from {
 			endings = append(endings, e)
 		}
 	})
@@ -160,9 +160,29 @@ func (r *review) between(v *view, first, last int64) (page []office.Correction, 
 		}
 		if sold.position != 0 && sold.position <= r.asOf && r.concerns(&sold) {
 			correct(e.position, energy.Kind(e.kind), &sold)
+		} else if sold.position == 0 && r.lacksTrades() {
+			if err := r.countUnmatched(v, &e); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return page, nil
+}
+
+func (r *review) lacksTrades() bool { return r.summary.Lost+r.summary.LostSince > r.summary.Returned }
+
+// countUnmatched counts the ending of a deal that the books lack, of any period: an ending's row does not give its deal's delivery exactly.
+func (r *review) countUnmatched(v *view, e *ending) error {
+	s := &r.summary
+	trades, err := v.tradesAt(e.position)
+	if err != nil {
+		return err
+	}
+	if t := trades[0]; r.member == "" || r.member == string(t.author) || r.member == string(t.counterparty) {
+		s.Unmatched++
+		s.FirstUnmatched = min(cmp.Or(s.FirstUnmatched, uint64(e.position)), uint64(e.position))
+	}
+	return nil
 }
 
 func (r *review) newSales(v *view, first, last int64) (sales []sale, err error) {
