@@ -75,3 +75,16 @@ The first table's run was repeated on a 32-core EPYC, with the commits in turn. 
 So no cost shows through the noise. [Outboxes' trades](undated-ids.md) do have one.
 
 `make test-collapse` passed twelve scenes of thirteen at 41a736d0, in one run. `fivefold` kept 83%. **`cpu` failed, at 74%** ([232](bugs/232-the-start-of-an-overload-of-cpu.md)).
+
+## At 2cf393d5
+
+The first table's run again, on the same kind of VM, with the commits in turn. Each run saved all 91,745 trades, with no failed read or violation, and none went through an outbox. The host kept the cores waiting for 15 s at most.
+
+| | e4252846 | 2cf393d5 |
+|---|---|---|
+| Dealers' CPU for a trade, µs | 5,577, 5,205, 5,121 | 5,622, 5,252, 5,151 |
+| Gateways' | 566, 541, 560 | 575, 550, 552 |
+| Median, ms | 213, 183, 237 | 187, 242, 249 |
+| Worst p99, ms | 684, 797, 604 | 351, 594, 890 |
+
+Dealers took under 1% more in each pair.
