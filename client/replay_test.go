@@ -56,6 +56,20 @@ func TestARecoveredImageThatReplaysForgetDoublesNothing(t *testing.T) {
 	knownbug.Fails(t, 660, `gets position 4 and <nil>`, func(t *testing.T) { replayForget(t, true) })
 }
 
+// These are the calls of a replay too, so no outbox can pass this test and the first together.
+func TestADiskImageSavesANewEqualOrderAfterForget(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 660, `gets position 2 and <nil>`, func(t *testing.T) {
+		g := newGrid(t)
+		profile := g.install(1)
+		g.order(profile, "order", body)
+		restore := g.image(profile)
+		g.reuse(g.startOnLongLedger(profile), 2)
+		restore()
+		g.reuse(g.startOnLongLedger(profile), 3)
+	})
+}
+
 func TestForgetFreesAReferenceInAFolderThatHasLostItsList(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)

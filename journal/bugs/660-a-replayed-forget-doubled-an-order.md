@@ -14,4 +14,6 @@
 
 **Cost.** On a busy ledger, an image that is not recovered takes equal new orders for replays, once for each lost use, and marks them as repeats. Deleted slips already did so. `Forget` reads the list of uses three times, and a recovery adds 32 bytes to it.
 
-**Tests.** `TestADiskImageThatReplaysForgetDoublesNothing`, `TestForgetFreesAReferenceInAFolderThatHasLostItsList`. `TestARecoveredImageThatReplaysForgetDoublesNothing` is expected to fail.
+**Attempts to break it.** An independent tester, a model, showed that cost on real processes: three of four weekly orders got old receipts with no error, and were never saved. e4252846 saves them all, so it is a regression. The calls and files are those of a replay, so one of the two must go wrong. We kept the fix, since a doubled debt binds and a repeat is at least marked.
+
+**Tests.** `TestADiskImageThatReplaysForgetDoublesNothing`, `TestForgetFreesAReferenceInAFolderThatHasLostItsList`. `TestARecoveredImageThatReplaysForgetDoublesNothing` and `TestADiskImageSavesANewEqualOrderAfterForget` are expected to fail.
