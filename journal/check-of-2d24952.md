@@ -25,7 +25,7 @@ The judge noticed all 22 forgeries of the first two records, and the 16 that the
 | B13, B15, P17 | `changing-rosters` | Five saves reached their deadline while the client fetched a new roster, and ended as `stale_roster` | The system's: [bug 687](bugs/687-a-timeout-was-called-a-stale-roster.md), since fixed |
 | B11, B14, P13, P31 | `lying-handovers` | One required save of 32 got no receipt in 30 s, beside parrots. It was saved later, and the handover ended | Probably the machine's. 42 parrots send up to 21,000 notes a second, and syncs took 70 to 800 ms just then. By reading, a stale note costs a hash and a decoding. No profile was taken |
 | P56 | Both of the archives | In all 29 windows of 10 s, over 1% of the trades took over 2 s | Probably the machine's. Saves were as slow in the scenes before and after, so this run cannot say whether an archive delays one |
-| P49 | `overload`, twice | 61% and 77% of the capacity were saved, where 80% is required | **Not settled** |
+| P49 | `overload`, twice | 61% and 77% of the capacity were saved, where 80% is required | Not settled here. [The next check](check-of-2cf393d.md#what-broke) points to the system |
 
 Trades saved in the 20 crawling seconds of each phase of `overload`:
 
