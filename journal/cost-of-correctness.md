@@ -88,3 +88,5 @@ The first table's run again, on the same kind of VM, with the commits in turn. E
 | Worst p99, ms | 684, 797, 604 | 351, 594, 890 |
 
 Dealers took under 1% more in each pair.
+
+`make test-collapse` passed twelve scenes of thirteen on that code, in one run. `fivefold` kept 86%. **`cpu` failed, at 55%,** with a few small clusters beside its first minute.
