@@ -75,3 +75,8 @@ That was a fault of the system, [bug 720](bugs/720-a-read-raced-the-gateways-sto
 
 `make test-one-machine` failed at 2d249525: its own members saved nothing in 1,400 tries each. Since the lab gives each member its own roster file, the profile that the harness copies names one that the harness did not copy.
 The command said so, but the harness kept no error. It now hands the roster out, with every limit unchanged, and the next run passed.
+
+## A restart before the old process had gone
+
+A script that kills two dealers and starts them beside a silent mount failed once at 2cf393d5, and passed twelve more runs. Beside four writers that kept the disk busy it failed three of twelve, and each log said `address already in use`.
+The script takes a process for dead once its command line is empty. Its sockets outlast that, we suppose while a thread waits in a sync. The node's refusal is right, and the script is unchanged.
