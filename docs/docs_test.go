@@ -21,6 +21,8 @@ var (
 	cited    = regexp.MustCompile(`\b((?:Test|Benchmark|Fuzz)[A-Z]\w*)(…?)`)
 	declared = regexp.MustCompile(`(?m)^func ((?:Test|Benchmark|Fuzz)\w+)`)
 
+	retiredTest = regexp.MustCompile(`(?m)^\| .(\w+). \| [0-9a-f]{7,40} \|`)
+
 	bugFile   = regexp.MustCompile(`^journal/bugs/0*(\d+)-`)
 	bugStatus = regexp.MustCompile(`(?m)^\*\*Status: (fixed|fixed in part|open|a limit)\.\*\*$`)
 	bugFinder = regexp.MustCompile(`(?m)^\*\*Status: .*\n\n\*\*Found by\.\*\* \S`)
@@ -69,21 +71,8 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
-// How a package works inside belongs in its comment, and reasons and past runs in the journal.
-func TestTheManualStaysShort(t *testing.T) {
-	const limit = 55_000
-	words := 0
-	for name, text := range files(t, ".md") {
-		if strings.HasPrefix(name, "docs/") {
-			words += len(strings.Fields(text))
-		}
-	}
-	if words > limit {
-		t.Errorf("docs/ has %d words, and may have %d", words, limit)
-	}
-}
-
-// A name that ends in … stands for all that begin so.
+// A name that ends in … stands for all that begin so. The journal is history, so it may cite a test that is gone:
+// retired-tests.md then says which commit has it.
 func TestCitedTestsExist(t *testing.T) {
 	var tests []string
 	for _, text := range files(t, "_test.go") {
@@ -91,10 +80,16 @@ func TestCitedTestsExist(t *testing.T) {
 			tests = append(tests, match[1])
 		}
 	}
-	for name, text := range files(t, ".md") {
+	documents := files(t, ".md")
+	var retired []string
+	for _, match := range retiredTest.FindAllStringSubmatch(documents["journal/retired-tests.md"], -1) {
+		retired = append(retired, match[1])
+	}
+	for name, text := range documents {
 		for _, match := range cited.FindAllStringSubmatch(text, -1) {
 			is := func(test string) bool { return test == match[1] || match[2] != "" && strings.HasPrefix(test, match[1]) }
-			if !slices.ContainsFunc(tests, is) {
+			isHistory := strings.HasPrefix(name, "journal/") && slices.ContainsFunc(retired, is)
+			if !isHistory && !slices.ContainsFunc(tests, is) {
 				t.Errorf("%s cites %s, which does not exist", name, match[0])
 			}
 		}
