@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/agent"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 func TestAWithdrawnAcceptanceFreesItsKey(t *testing.T) {

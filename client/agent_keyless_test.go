@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
-	"tidewater.example/sealed/internal/ops/agent"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 const keylessTrade = "POST /v1/trades?to=bob&wait=300"

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/agent"
+	"tidewater.example/sealed/internal/service/agent"
 	"tidewater.example/sealed/internal/storage/member"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/ops/agent"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 // This test of the agent is here for the ledger in memory, whose old keys can be stolen.

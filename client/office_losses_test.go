@@ -20,10 +20,10 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
-	"tidewater.example/sealed/internal/ops/books"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/office"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/agent"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 // another opens an outbox outside a profile, as a new process.

@@ -17,7 +17,7 @@ import (
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books/markettest"
 )
 
 var terms = markettest.Terms("ann", "bob", 5000)

@@ -10,7 +10,7 @@ import (
 // heights is the table of packages in architecture.md.
 var heights = map[string]int{
 	"base": 1, "crypto": 2, "protocol": 3, "net": 4, "storage": 4,
-	"rosters": 5, "client": 6, "gateway": 6, "node": 6, "ops": 7, "lab": 8,
+	"rosters": 5, "client": 6, "gateway": 6, "node": 6, "service": 7, "ops": 8, "lab": 9,
 }
 
 // layerOf returns the layer of a path in this module, or "" for a program, an example or a tool.

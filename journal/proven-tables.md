@@ -28,7 +28,7 @@ The same tester left an old office running beside the migration, on PostgreSQL. 
 
 ## Cost
 
-One run of each, with a million deals of 40,000 members, on three cores that PostgreSQL shared, on a busy machine (`go test ./internal/ops/books -run FullMonth -v -deals 1000000`).
+One run of each, with a million deals of 40,000 members, on three cores that PostgreSQL shared, on a busy machine (`go test ./internal/service/books -run FullMonth -v -deals 1000000`).
 
 | | SQLite before | After | PostgreSQL before | After |
 |---|---|---|---|---|

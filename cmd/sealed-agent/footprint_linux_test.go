@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/agent"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 var (

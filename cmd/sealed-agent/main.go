@@ -16,8 +16,8 @@ import (
 	"syscall"
 
 	"tidewater.example/sealed/internal/base/logqueue"
-	"tidewater.example/sealed/internal/ops/agent"
 	"tidewater.example/sealed/internal/ops/cli"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 const defaultAddress = "127.0.0.1:7450"

@@ -17,8 +17,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/agent"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 // terms returns a proposal, with any further fields.

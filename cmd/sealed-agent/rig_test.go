@@ -20,8 +20,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/agent"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"sealed-agent": main}) }

@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/ops/cli"
-	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/service/daemon"
 )
 
 type commands struct {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/books"
-	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/office"
 )
 

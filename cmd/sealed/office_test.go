@@ -15,8 +15,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/books/markettest"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/office"
 )

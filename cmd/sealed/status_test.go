@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/lab/cable"
-	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/daemon"
 )
 
 // Four honest dealers are split two and two. The gateway and the operator still reach them all.

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/evidence"
+	"tidewater.example/sealed/internal/storage/spares"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
@@ -50,7 +51,7 @@ type replica struct {
 
 	store  *store.Store
 	cold   *cold.Reader // of what the store has dropped
-	spares *store.Spares
+	spares *spares.Store
 	mark   *watermark.File
 	before watermark.Mark // as the node found it at its start
 

@@ -10,4 +10,4 @@
 
 **Fix.** Rows go in by `COPY`, after one query has taken out repeated deals. Both unique indexes and all sums stay. If an index refuses a row that the query did not find, the tables count as damaged. [The figures](../proven-tables.md#cost) are in the design.
 
-**Tests.** The tests of `internal/ops/books` run that path. Its speed has no test in CI: `make test-office` times it.
+**Tests.** The tests of `internal/service/books` run that path. Its speed has no test in CI: `make test-office` times it.

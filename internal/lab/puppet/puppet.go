@@ -24,8 +24,8 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
-	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
 )

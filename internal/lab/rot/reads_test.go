@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 )

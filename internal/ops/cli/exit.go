@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/logqueue"
 )
 
 // Exit codes.
@@ -39,19 +40,12 @@ func (e unrepeatableError) Unwrap() error { return e.error }
 // Unrepeatable marks the error of a command that has had its effect, or may yet, and would have it twice if it were run again.
 func Unrepeatable(err error) error { return unrepeatableError{err} }
 
-type loggedError struct{ error }
-
-func (e loggedError) Unwrap() error { return e.error }
-
-// Logged marks an error that the command has put in its log. It is not printed again, since that would be a line of text among JSON.
-func Logged(err error) error { return loggedError{err} }
-
 // exitCode reports how a command ended.
 func exitCode(name string, err error, detailed bool) int {
 	if err == nil {
 		return success
 	}
-	if _, logged := errors.AsType[loggedError](err); !logged {
+	if !logqueue.WasLogged(err) {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
 	}
 	_, unrepeatable := errors.AsType[unrepeatableError](err)

@@ -28,9 +28,9 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
-	"tidewater.example/sealed/internal/ops/daemon"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/service/daemon"
 )
 
 // -screenshots shows faults of the page that no assertion does. The gain was not measured. It is off because

@@ -19,8 +19,8 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/ops/books"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
 )
 

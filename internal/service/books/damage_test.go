@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/books"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
 )
 

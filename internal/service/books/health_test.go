@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/ops/books"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
 )
 

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"tidewater.example/sealed/internal/base/logqueue"
-	"tidewater.example/sealed/internal/ops/cli"
 )
 
 // RunService gives a program that is neither a node nor a gateway their kind of log, and their monitor
@@ -31,7 +30,7 @@ func RunService(ctx context.Context, o Options, monitor string, ready func(conte
 	err := serve(log, metrics)
 	if err != nil && ctx.Err() == nil {
 		log.Error("stopped", "error", err)
-		return cli.Logged(err)
+		return logqueue.Logged(err)
 	}
 	log.Info("stopped")
 	return nil

@@ -14,7 +14,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/stall"
-	"tidewater.example/sealed/internal/ops/daemon"
+	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/config"
 )
 

@@ -1,4 +1,4 @@
-package store
+package spares
 
 import (
 	"cmp"
@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// DefaultSpareBytes holds a round at the grid's peak with a third of the seats silent.
-	DefaultSpareBytes = 64 << 30
+	// DefaultBytes holds a round at the grid's peak with a third of the seats silent.
+	DefaultBytes = 64 << 30
 	// Spares take at most one part in freeParts of the space that they would otherwise leave free. They give way as that shrinks.
 	freeParts = 2
 	// maxSpareBatches bounds the memory that says where spares are, to about 100 MB.
@@ -42,12 +42,12 @@ const (
 	spareLogName              = "%010d-round-%d-%x"
 )
 
-// Spares keeps the columns that a dealer holds for other seats. They are public ciphertext and
+// A Store keeps the columns that a dealer holds for other seats. They are public ciphertext and
 // no part of history, so losing them loses no trade. Liars decide how many there are. So they
 // have a cap, and no failure here needs to stop a node. At the cap the gateway that has the
 // most loses its oldest, so that one cannot push out the others' by sending spares that nobody needs.
 // It is safe for concurrent use.
-type Spares struct {
+type Store struct {
 	// Reserve, if set before any call, returns the bytes of a disk of some size that do not count as free.
 	Reserve func(total uint64) uint64
 
@@ -83,19 +83,19 @@ type spareRecord struct {
 	seats quorum.Seats
 }
 
-// NewSpares returns the spares under dir, with a cap of maxBytes, or of the default for 0.
+// New returns the spares under dir, with a cap of maxBytes, or of the default for 0.
 // It does not touch the disk. Those of earlier runs can be read after Load.
-func NewSpares(fsys disk.FS, dir string, maxBytes int64) *Spares {
-	return &Spares{fs: fsys, dir: dir, maxBytes: cmp.Or(maxBytes, DefaultSpareBytes), current: make(map[sign.PublicKey]*spareLog)}
+func New(fsys disk.FS, dir string, maxBytes int64) *Store {
+	return &Store{fs: fsys, dir: dir, maxBytes: cmp.Or(maxBytes, DefaultBytes), current: make(map[sign.PublicKey]*spareLog)}
 }
 
-func (s *Spares) path(l *spareLog) string {
+func (s *Store) path(l *spareLog) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf(spareLogName, l.number, l.round, l.gateway[:]))
 }
 
 // list finds the logs of earlier runs, unless it has. Nothing is written before that, or they
 // would not count toward the cap. s.mu is held.
-func (s *Spares) list() error {
+func (s *Store) list() error {
 	if s.closed {
 		return fmt.Errorf("spare columns: %w", fs.ErrClosed)
 	}
@@ -122,7 +122,7 @@ func (s *Spares) list() error {
 }
 
 // measure returns the size of a log's files. One that it cannot see is taken to be full.
-func (s *Spares) measure(l *spareLog) (bytes int64) {
+func (s *Store) measure(l *spareLog) (bytes int64) {
 	names, err := s.fs.List(s.path(l))
 	if err != nil {
 		return maxSpareLog
@@ -139,7 +139,7 @@ func (s *Spares) measure(l *spareLog) (bytes int64) {
 
 // Load reads the logs of earlier runs, the newest first. That can take a minute, in which the other
 // methods work. It passes over a log that it cannot read, and tries that again at the next call.
-func (s *Spares) Load(ctx context.Context) error {
+func (s *Store) Load(ctx context.Context) error {
 	s.mu.Lock()
 	failures := s.list()
 	unloaded := slices.DeleteFunc(slices.Clone(s.logs), func(l *spareLog) bool { return l.log != nil })
@@ -163,7 +163,7 @@ func (s *Spares) Load(ctx context.Context) error {
 	return failures
 }
 
-func (s *Spares) scan(l *spareLog) (*segment.Log, map[batch.ID][]spareRecord, error) {
+func (s *Store) scan(l *spareLog) (*segment.Log, map[batch.ID][]spareRecord, error) {
 	var marker segment.Marker
 	markers, _, err := segment.FindMarkers(s.fs, s.path(l), marker)
 	if err != nil {
@@ -191,7 +191,7 @@ func (s *Spares) scan(l *spareLog) (*segment.Log, map[batch.ID][]spareRecord, er
 		return nil, nil, err
 	}
 	if found.Damaged > 0 || len(found.Unreadable) > 0 {
-		err = fmt.Errorf("%s: %w", s.path(l), ErrCorrupt)
+		err = fmt.Errorf("%s: %w", s.path(l), disk.ErrCorrupt)
 	}
 	return log, records, err
 }
@@ -199,12 +199,12 @@ func (s *Spares) scan(l *spareLog) (*segment.Log, map[batch.ID][]spareRecord, er
 // A spareGroup is the payload of a record.
 type spareGroup struct {
 	id      batch.ID
-	columns columnList
+	columns []batch.Column
 }
 
 func (g *spareGroup) Code(c *wire.Codec) {
 	g.id.Code(c)
-	g.columns.Code(c)
+	wire.List(c, &g.columns, quorum.MaxSeats)
 }
 
 func (g *spareGroup) seats() (seats quorum.Seats) {
@@ -221,7 +221,7 @@ func (g *spareGroup) appendRecord(buffer []byte) []byte {
 
 // Put keeps those of a batch's spares that are not kept yet, and returns once all are durable. It drops
 // others to make room. After an error they may be lost, and the next Put starts a new log.
-func (s *Spares) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) error {
+func (s *Store) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) error {
 	if len(cols) == 0 {
 		return nil
 	}
@@ -240,7 +240,7 @@ func (s *Spares) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []b
 }
 
 // append returns the log to sync, if there is one.
-func (s *Spares) append(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) (*spareLog, error) {
+func (s *Store) append(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) (*spareLog, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.list(); err != nil {
@@ -281,7 +281,7 @@ func (s *Spares) append(round uint64, gateway sign.PublicKey, id batch.ID, cols 
 }
 
 // held returns the seats whose columns of a batch are durable, or will be once its gateway's current log is synced. s.mu is held.
-func (s *Spares) held(id batch.ID) (seats quorum.Seats) {
+func (s *Store) held(id batch.ID) (seats quorum.Seats) {
 	for _, l := range s.logs {
 		for _, r := range l.records[id] {
 			if !l.failed {
@@ -293,7 +293,7 @@ func (s *Spares) held(id batch.ID) (seats quorum.Seats) {
 }
 
 // prepare leaves a gateway a current log of a round, with room for so many bytes. s.mu is held.
-func (s *Spares) prepare(round uint64, gateway sign.PublicKey, size int64) error {
+func (s *Store) prepare(round uint64, gateway sign.PublicKey, size int64) error {
 	if l := s.current[gateway]; l != nil && (l.round < round || l.bytes >= min(s.room/logsInCap, maxSpareLog)) {
 		_ = s.finish(l) // it is reported to those who wait for its sync
 	}
@@ -332,7 +332,7 @@ func (s *Spares) prepare(round uint64, gateway sign.PublicKey, size int64) error
 
 // finish closes a log, if it is current. One that failed before it held anything is removed, so
 // that a disk which fails every write gathers no logs. s.mu is held.
-func (s *Spares) finish(l *spareLog) error {
+func (s *Store) finish(l *spareLog) error {
 	if s.current[l.gateway] != l {
 		return nil
 	}
@@ -347,7 +347,7 @@ func (s *Spares) finish(l *spareLog) error {
 }
 
 // lookAtDisk sets the cap. A file system that cannot say what is free leaves it at its highest. s.mu is held.
-func (s *Spares) lookAtDisk() {
+func (s *Store) lookAtDisk() {
 	s.room = s.maxBytes
 	usage, err := s.fs.GetDiskUsage(s.fs.PathDir(s.dir))
 	if err != nil {
@@ -362,7 +362,7 @@ func (s *Spares) lookAtDisk() {
 
 // makeRoom drops logs until so many more bytes of a gateway's are within the cap. Each is the oldest
 // of the gateway that would have the most. s.mu is held.
-func (s *Spares) makeRoom(gateway sign.PublicKey, size int64) (err error) {
+func (s *Store) makeRoom(gateway sign.PublicKey, size int64) (err error) {
 	stuck := make(map[*spareLog]bool)
 	for {
 		batches := 0
@@ -400,7 +400,7 @@ func (s *Spares) makeRoom(gateway sign.PublicKey, size int64) (err error) {
 }
 
 // remove needs no sync, since a log that comes back is counted and removed again. s.mu is held.
-func (s *Spares) remove(l *spareLog) error {
+func (s *Store) remove(l *spareLog) error {
 	if s.current[l.gateway] == l {
 		delete(s.current, l.gateway)
 		l.failed = l.log.Close() != nil
@@ -414,7 +414,7 @@ func (s *Spares) remove(l *spareLog) error {
 }
 
 // Trim removes the spares of rounds before first, and others too if the disk has filled up around them.
-func (s *Spares) Trim(first uint64) error {
+func (s *Store) Trim(first uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	failures := s.list()
@@ -431,7 +431,7 @@ func (s *Spares) Trim(first uint64) error {
 }
 
 // Get returns the spares of a batch that can be read, or fewer if a seat's is among them.
-func (s *Spares) Get(id batch.ID, seat int) (cols []batch.Column) {
+func (s *Store) Get(id batch.ID, seat int) (cols []batch.Column) {
 	type source struct {
 		log *segment.Log
 		spareRecord
@@ -465,20 +465,20 @@ func (s *Spares) Get(id batch.ID, seat int) (cols []batch.Column) {
 }
 
 // Has reports whether any spare of a batch is kept, without reading it.
-func (s *Spares) Has(id batch.ID) bool {
+func (s *Store) Has(id batch.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held(id) != 0
 }
 
 // Bytes returns about how much of the disk the spares take.
-func (s *Spares) Bytes() int64 { return s.bytes.Load() }
+func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
 // Dropped returns the bytes of the spares that were dropped for want of room, before their time.
-func (s *Spares) Dropped() int64 { return s.dropped.Load() }
+func (s *Store) Dropped() int64 { return s.dropped.Load() }
 
 // Close ends all writing.
-func (s *Spares) Close() (err error) {
+func (s *Store) Close() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true

@@ -1,4 +1,4 @@
-package store
+package spares
 
 import (
 	"bytes"
@@ -20,6 +20,13 @@ import (
 
 const sparesDir = "/spares"
 
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // spareBatch returns the spares of a batch for seats 1 to 3. Those of every other batch have a record each.
 func spareBatch(i int) (id batch.ID, cols []batch.Column) {
 	for seat := 1; seat <= 3; seat++ {
@@ -28,14 +35,14 @@ func spareBatch(i int) (id batch.ID, cols []batch.Column) {
 	return batch.ID{byte(i), byte(i >> 8), 1}, cols
 }
 
-func putSpares(s *Spares, round uint64, i int) error { return putSparesOf(s, round, 0, i) }
+func putSpares(s *Store, round uint64, i int) error { return putSparesOf(s, round, 0, i) }
 
-func putSparesOf(s *Spares, round uint64, gateway byte, i int) error {
+func putSparesOf(s *Store, round uint64, gateway byte, i int) error {
 	id, cols := spareBatch(i)
 	return s.Put(round, sign.PublicKey{gateway}, id, cols)
 }
 
-func holdsSpares(s *Spares, i int) bool {
+func holdsSpares(s *Store, i int) bool {
 	id, want := spareBatch(i)
 	for _, col := range want {
 		same := func(got batch.Column) bool { return got.Seat == col.Seat && bytes.Equal(got.Pieces, col.Pieces) }
@@ -61,9 +68,9 @@ func spareFiles(fsys disk.FS) (paths []string, size int64) {
 	return paths, size
 }
 
-func loadedSpares(t *testing.T, fsys disk.FS, maxBytes int64) *Spares {
+func loadedSpares(t *testing.T, fsys disk.FS, maxBytes int64) *Store {
 	t.Helper()
-	s := NewSpares(fsys, sparesDir, maxBytes)
+	s := New(fsys, sparesDir, maxBytes)
 	if err := s.Load(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -74,11 +81,11 @@ func loadedSpares(t *testing.T, fsys disk.FS, maxBytes int64) *Spares {
 func TestSparesStayUnderTheirCapByDroppingTheOldest(t *testing.T) {
 	const maxBytes, batches = 256 << 10, 400
 	mem := disktest.NewMem()
-	s := NewSpares(mem, sparesDir, maxBytes)
+	s := New(mem, sparesDir, maxBytes)
 	for i := range batches {
 		if i%70 == 69 {
 			mem = mem.Crash()
-			s = NewSpares(mem, sparesDir, maxBytes)
+			s = New(mem, sparesDir, maxBytes)
 		}
 		if err := putSpares(s, 1, i); err != nil || !holdsSpares(s, i) {
 			t.Fatalf("batch %d is not kept: %v", i, err)
@@ -101,11 +108,11 @@ func TestSparesStayUnderTheirCapByDroppingTheOldest(t *testing.T) {
 func TestSparesAreDroppedFromTheGatewayThatHasTheMost(t *testing.T) {
 	const maxBytes, few, batches = 256 << 10, 10, 300
 	mem := disktest.NewMem()
-	s := NewSpares(mem, sparesDir, maxBytes)
+	s := New(mem, sparesDir, maxBytes)
 	for i := range batches {
 		if i%70 == 69 {
 			mem = mem.Crash()
-			s = NewSpares(mem, sparesDir, maxBytes)
+			s = New(mem, sparesDir, maxBytes)
 		}
 		gateway := 1 + 2*i/batches
 		if i < few {
@@ -148,7 +155,7 @@ func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestSparesGiveWayAsTheDiskFills(t *testing.T) {
 	room := int64(512 << 10) // the spares would take five times their half of it
 	fsys := fillingDisk{disktest.NewMem(), &room}
-	s := NewSpares(fsys, sparesDir, 0)
+	s := New(fsys, sparesDir, 0)
 	s.Reserve = func(uint64) uint64 { return fillingReserve }
 	mustFit := func(err error) {
 		t.Helper()
@@ -170,7 +177,7 @@ func TestSparesGiveWayAsTheDiskFills(t *testing.T) {
 
 func TestSparesEndWithTheirRoundAndAreKeptOnce(t *testing.T) {
 	mem := disktest.NewMem()
-	s := NewSpares(mem, sparesDir, 0)
+	s := New(mem, sparesDir, 0)
 	for round := range 3 {
 		if err := putSpares(s, uint64(round), round); err != nil {
 			t.Fatal(err)
@@ -228,7 +235,7 @@ func TestSparesGoOnAfterAFailedWrite(t *testing.T) {
 	for _, failures := range []int{1, 40} {
 		for first, struck := 1, true; struck; first++ {
 			mem, changes := disktest.NewMem(), 0
-			s := NewSpares(disktest.Intercept(mem, func(_, _ string, do func() error) error {
+			s := New(disktest.Intercept(mem, func(_, _ string, do func() error) error {
 				changes++
 				if first <= changes && changes < first+failures {
 					return syscall.ENOSPC
@@ -255,7 +262,7 @@ func TestSparesGoOnAfterAFailedWrite(t *testing.T) {
 
 func TestAnUnreadableLogOfSparesCostsOnlyItself(t *testing.T) {
 	mem := disktest.NewMem()
-	s := NewSpares(mem, sparesDir, 0)
+	s := New(mem, sparesDir, 0)
 	for round := range 3 {
 		if err := errors.Join(putSpares(s, uint64(round), 2*round), putSpares(s, uint64(round), 2*round+1)); err != nil {
 			t.Fatal(err)
@@ -266,7 +273,7 @@ func TestAnUnreadableLogOfSparesCostsOnlyItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	failing := true
-	s = NewSpares(disktest.FailReads(mem, func(path string, _ int64, _ int) error {
+	s = New(disktest.FailReads(mem, func(path string, _ int64, _ int) error {
 		if failing && path == paths[1] {
 			return errors.New("too many open files")
 		}
@@ -294,7 +301,7 @@ func TestSparesAreSafeForConcurrentUse(t *testing.T) {
 	const maxBytes = 256 << 10
 	mem := disktest.NewMem()
 	for range 2 {
-		s := NewSpares(mem, sparesDir, maxBytes)
+		s := New(mem, sparesDir, maxBytes)
 		var users sync.WaitGroup
 		users.Go(func() { _ = errors.Join(s.Load(t.Context()), s.Trim(0)) })
 		for user := range 4 {
@@ -321,7 +328,7 @@ func TestSparesThatAreFoundAfterAKillSurviveALossOfPower(t *testing.T) {
 	for changes, more := 0, true; more; changes++ {
 		mem := disktest.NewMem()
 		doomed, killed := disktest.KillAfter(mem, changes)
-		s := NewSpares(doomed, sparesDir, 0)
+		s := New(doomed, sparesDir, 0)
 		for i := range batches {
 			_ = putSparesOf(s, uint64(i/4), byte(i%2), i)
 		}
@@ -342,7 +349,7 @@ func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
 	const maxBytes, waves, honest = 512 << 10, 8, 7
 	for seed := range uint64(8) {
 		mem, liars := disktest.NewMem(), 1+seed
-		s := NewSpares(mem, sparesDir, maxBytes)
+		s := New(mem, sparesDir, maxBytes)
 		for i := range waves {
 			var lying sync.WaitGroup
 			for liar := range liars {
@@ -366,7 +373,7 @@ func TestNoLiarsTakeAGatewaysShareOfTheSpares(t *testing.T) {
 			}
 			if i%3 == 2 {
 				mem = mem.Tear(50, seed)
-				s = NewSpares(mem, sparesDir, maxBytes)
+				s = New(mem, sparesDir, maxBytes)
 			}
 		}
 		s = loadedSpares(t, mem.Crash(), maxBytes)
@@ -405,7 +412,7 @@ func (f heldFolder) Close() error {
 
 func TestTheSparesOfEarlierRunsKeepNoFolderOpen(t *testing.T) {
 	mem := disktest.NewMem()
-	must(t, putSpares(NewSpares(mem, sparesDir, 1<<20), 1, 0))
+	must(t, putSpares(New(mem, sparesDir, 1<<20), 1, 0))
 	fsys := heldFolders{mem.Crash(), new(int)}
 	if s := loadedSpares(t, fsys, 1<<20); !holdsSpares(s, 0) || *fsys.open != 0 {
 		t.Errorf("the spares are lost, or %d folders are open", *fsys.open)
@@ -413,11 +420,11 @@ func TestTheSparesOfEarlierRunsKeepNoFolderOpen(t *testing.T) {
 }
 
 func TestSparesAreNotDroppedFromADiskThatIsMostlyIdle(t *testing.T) {
-	roomy := NewSpares(disktest.NewMem(), sparesDir, 0)
+	roomy := New(disktest.NewMem(), sparesDir, 0)
 	var room int64
-	s := NewSpares(fillingDisk{disktest.NewMem(), &room}, sparesDir, 0)
+	s := New(fillingDisk{disktest.NewMem(), &room}, sparesDir, 0)
 	s.Reserve = func(uint64) uint64 { return fillingReserve }
-	for _, spares := range []*Spares{roomy, s} {
+	for _, spares := range []*Store{roomy, s} {
 		for i := range 200 {
 			if err := putSpares(spares, 1, i); err != nil || spares.Dropped() > 0 {
 				t.Fatalf("with %d bytes free, %d of spares are kept and %d dropped: %v", room, spares.Bytes(), spares.Dropped(), err)

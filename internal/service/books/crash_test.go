@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books/markettest"
 )
 
 // A pacedSource gives its trades in blocks, each once the one before is committed, and says so.

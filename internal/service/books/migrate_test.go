@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/hidden"
+	"tidewater.example/sealed/internal/service/hidden"
 	"tidewater.example/sealed/office"
 )
 

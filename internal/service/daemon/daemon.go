@@ -23,7 +23,6 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/node/archiver"
-	"tidewater.example/sealed/internal/ops/cli"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/archive/places"
@@ -203,7 +202,7 @@ func (p *process) run(ctx context.Context, ready func(context.Context) error, se
 	p.log.Info("starting", "ledger", p.genesis.ID(), "key", p.id, "listen", p.config.Listen)
 	if err := serve(); err != nil && !(ctx.Err() != nil && errors.Is(err, ctx.Err())) {
 		p.log.Error("stopped", "error", err)
-		return cli.Logged(err)
+		return logqueue.Logged(err)
 	}
 	p.log.Info("stopped")
 	return nil

@@ -12,8 +12,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/ops/books"
-	"tidewater.example/sealed/internal/ops/books/markettest"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
 )
 
