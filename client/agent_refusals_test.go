@@ -14,7 +14,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/agent"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // queueAsEarlierBuild writes a trade with bob into an agent's queue, as e4252846 did.
@@ -50,7 +50,7 @@ func TestAnAgentRefusesNoOfferForGoodWhileANewKeyAwaitsItsDecree(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	profile := g.install(1)
-	p, err := member.LoadProfile(profile)
+	p, err := profiles.Load(profile)
 	g.must(err)
 	g.must(p.ReplaceKey([32]byte{newAnn}))
 	call, terms := g.serveAgent(profile), proposal("2030-01-01T00:00:00Z", time.Now().Add(time.Hour))

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 func TestBindsGoesByTheKeysThatATradeNames(t *testing.T) {
@@ -100,7 +100,7 @@ func TestASavedDealIsNotRefusedWhileANewKeyAwaitsItsDecree(t *testing.T) {
 	g := newGrid(t)
 	profile, offer := g.install(1), g.offerToAnn(time.Now().Add(time.Hour))
 	g.saveOffer(profile, offer)
-	p, err := member.LoadProfile(profile)
+	p, err := profiles.Load(profile)
 	g.must(err)
 	g.must(p.ReplaceKey([32]byte{newAnn}))
 	_, o := g.start(profile)

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // The seeds of the keys that replace those of ann and bob.
@@ -82,7 +82,7 @@ func addressOf(seed byte) client.Address { return client.NewKeys([32]byte{seed})
 // install makes a profile that has the first roster, which nobody updates.
 func (g *grid) install(seed byte) string {
 	dir := g.t.TempDir()
-	_, err := member.CreateProfile(dir, [32]byte{seed}, "genesis", "roster")
+	_, err := profiles.Create(dir, [32]byte{seed}, "genesis", "roster")
 	g.must(err, g.first.Save(filepath.Join(dir, "roster")), os.WriteFile(filepath.Join(dir, "genesis"), g.Genesis.JSON(), 0o600))
 	return dir
 }
@@ -249,7 +249,7 @@ func (g *grid) replaceKeysOf(name, annsProfile string) {
 		g.replaceKeys(name, newBob)
 		return
 	}
-	p, err := member.LoadProfile(annsProfile)
+	p, err := profiles.Load(annsProfile)
 	g.must(err)
 	g.must(p.ReplaceKey([32]byte{newAnn}))
 	g.replaceKeys(name, newAnn)
@@ -322,7 +322,7 @@ func TestAMemberReadsTheTradesOfItsFormerKeys(t *testing.T) {
 	drafts, _ := g.Trade(1, 100)
 	for _, seed := range []byte{1, 2} {
 		profile := g.install(seed)
-		p, err := member.LoadProfile(profile)
+		p, err := profiles.Load(profile)
 		g.must(err)
 		g.must(p.ReplaceKey([32]byte{10 + seed}))
 		m, _ := g.start(profile)

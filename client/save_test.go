@@ -18,7 +18,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 const (
@@ -54,7 +54,7 @@ func TestProfileToTrade(t *testing.T) {
 		t.Fatal(err)
 	}
 	open := func(name string, seed byte) *client.Member {
-		p, err := member.CreateProfile(filepath.Join(dir, name), [32]byte{seed}, "../genesis", "../roster")
+		p, err := profiles.Create(filepath.Join(dir, name), [32]byte{seed}, "../genesis", "../roster")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,7 +9,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {
@@ -96,7 +96,7 @@ func TestTypeScriptFetchesTheRosterOfATradeThatItReads(t *testing.T) {
 func TestTypeScriptReadsWithAFormerKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	drafts, _ := s.Trade(1, 100)
-	p, err := member.LoadProfile(s.profile(t, bob, s.good))
+	p, err := profiles.Load(s.profile(t, bob, s.good))
 	must(t, err)
 	must(t, p.ReplaceKey([32]byte{newBob}))
 	ts.reads(p.Dir, drafts[0].ID(), "any", drafts[0].Body)

@@ -37,7 +37,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 const typescriptDir = "../clients/typescript"
@@ -134,7 +134,7 @@ func (s *site) profile(t *testing.T, seed byte, gateways ...*fake) string {
 		roster.Gateways = append(roster.Gateways, g.Gateway)
 	}
 	roster.Endorsements = []genesis.Endorsement{genesis.Endorse(readtest.Authority, roster.Digest())}
-	_, err := member.CreateProfile(dir, [32]byte{seed}, "genesis", "roster")
+	_, err := profiles.Create(dir, [32]byte{seed}, "genesis", "roster")
 	must(t, err, roster.Save(filepath.Join(dir, "roster")), os.WriteFile(filepath.Join(dir, "genesis"), s.Genesis.JSON(), 0o600))
 	return dir
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // unsaved GATEWAY PROFILE TO FILE submits a trade through one gateway of genesis alone, and demands
@@ -43,7 +43,7 @@ func unread(ts *testscript.TestScript, _ bool, args []string) {
 
 // through opens a profile's member with one gateway of genesis.
 func through(ts *testscript.TestScript, gateway, profile string) *client.Member {
-	p, err := member.LoadProfile(ts.MkAbs(profile))
+	p, err := profiles.Load(ts.MkAbs(profile))
 	ts.Check(err)
 	g, err := client.LoadGenesis(p.Genesis)
 	ts.Check(err)

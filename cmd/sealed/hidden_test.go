@@ -11,7 +11,7 @@ import (
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // hide VARIABLE PROFILE MEMBER saves a sale of 5,000 kWh to a member, under its true
@@ -19,7 +19,7 @@ import (
 func hide(ts *testscript.TestScript, _ bool, args []string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	profile, err := member.LoadProfile(ts.MkAbs(args[1]))
+	profile, err := profiles.Load(ts.MkAbs(args[1]))
 	ts.Check(err)
 	cheat, err := client.Open(ts.MkAbs(args[1]))
 	ts.Check(err)

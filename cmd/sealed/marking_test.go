@@ -18,7 +18,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/storage/disk"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // A marker stands between a member and a real gateway. It holds the secrets of the
@@ -66,7 +66,7 @@ func mark(ts *testscript.TestScript, _ bool, args []string) {
 	cluster, err := devnet.Open(ts.MkAbs("run"))
 	ts.Check(err)
 	defer cluster.Close()
-	profile, err := member.LoadProfile(ts.MkAbs(args[0]))
+	profile, err := profiles.Load(ts.MkAbs(args[0]))
 	ts.Check(err)
 	g, honest := cluster.Genesis, cluster.Genesis.Gateways[0]
 	m := &marker{

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 type memberCommands struct {
@@ -34,7 +35,7 @@ type memberInit struct {
 func (c *memberInit) Run() error {
 	var seed [32]byte
 	rand.Read(seed[:])
-	_, err := member.CreateProfile(c.Profile, seed, cmp.Or(c.Genesis, "genesis.json"), cmp.Or(c.Roster, "roster.json"))
+	_, err := profiles.Create(c.Profile, seed, cmp.Or(c.Genesis, "genesis.json"), cmp.Or(c.Roster, "roster.json"))
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Wrote %s. Back it up: without it the member cannot read its trades.\n", filepath.Join(c.Profile, "key"))
 	}
@@ -44,7 +45,7 @@ func (c *memberInit) Run() error {
 type memberReplaceKey struct{ profileFlag }
 
 func (c *memberReplaceKey) Run() error {
-	p, err := member.LoadProfile(c.Profile)
+	p, err := profiles.Load(c.Profile)
 	if err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ func (c *memberCard) Validate() error {
 }
 
 func (c *memberCard) Run() error {
-	p, err := member.LoadProfile(c.Profile)
+	p, err := profiles.Load(c.Profile)
 	if err != nil {
 		return err
 	}
@@ -133,7 +134,7 @@ func (c *memberCard) Run() error {
 type memberGrantKey struct{ profileFlag }
 
 func (c *memberGrantKey) Run() error {
-	p, err := member.LoadProfile(c.Profile)
+	p, err := profiles.Load(c.Profile)
 	if err == nil {
 		_, key := p.Keys.GrantKey()
 		_, err = fmt.Println(genesis.GrantKey.Format(key))

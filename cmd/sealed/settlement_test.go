@@ -13,7 +13,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // These commands serve the transcripts settlement.txt and damaged-files.txt.
@@ -22,7 +22,7 @@ import (
 // trade pairs the buyer's signing key with that profile's read key.
 func sell(ts *testscript.TestScript, _ bool, args []string) {
 	address := func(profile string) client.Address {
-		p, err := member.LoadProfile(ts.MkAbs(profile))
+		p, err := profiles.Load(ts.MkAbs(profile))
 		ts.Check(err)
 		return p.Keys.Address()
 	}

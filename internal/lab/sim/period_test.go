@@ -12,12 +12,12 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/node/agenda"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // settledIn returns the positions that the holder of a grant for the whole ledger gets for a range.
 func (r *handoverRig) settledIn(selection client.Range, shard client.Shard) (positions []uint64, _ error) {
-	profile, err := member.LoadProfile(r.ProfileDir("settlement"))
+	profile, err := profiles.Load(r.ProfileDir("settlement"))
 	must(r.t, err)
 	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Minute)
 	defer cancel()

@@ -81,7 +81,7 @@ func (o Options) withDefaults() Options {
 	o.Dealers = cmp.Or(o.Dealers, quorum.MaxSeats)
 	o.Nodes = cmp.Or(o.Nodes, o.Dealers)
 	o.Gateways = cmp.Or(o.Gateways, max(2, len(o.GatewayHosts)))
-	o.Members = max(o.Members, profiles)
+	o.Members = max(o.Members, profileCount)
 	o.Round = cmp.Or(o.Round, 15*time.Minute)
 	if len(o.Hosts) == 0 {
 		o.Hosts = []string{loopback}

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 func must(t *testing.T, err error) {
@@ -53,7 +54,7 @@ func TestLayout(t *testing.T) {
 
 	seed, err := c.Seed()
 	must(t, err)
-	profile, err := member.LoadProfile(c.ProfileDir("m1"))
+	profile, err := profiles.Load(c.ProfileDir("m1"))
 	must(t, err)
 	roster, err := member.LoadRoster(profile.Roster, c.Genesis)
 	must(t, err)

@@ -21,13 +21,14 @@ import (
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // Settlement names the member whose grant covers every trade.
 const Settlement = deal.Office
 
 const (
-	profiles                          = 8 // how many members get a folder
+	profileCount                      = 8 // how many members get a folder
 	authorityKeys, authorityThreshold = 3, 2
 )
 
@@ -95,8 +96,8 @@ func (c *Cluster) enrol(o Options, officePorts []int) error {
 	for i, keys := range seed.Members(c.Members) {
 		roster.Cards = append(roster.Cards, member.Card{Name: MemberName(i), Address: keys.Address()})
 	}
-	for _, card := range roster.Cards[:1+profiles] {
-		if _, err := member.CreateProfile(c.ProfileDir(card.Name), seed.Derive(card.Name), "../../genesis.json", o.roster()); err != nil {
+	for _, card := range roster.Cards[:1+profileCount] {
+		if _, err := profiles.Create(c.ProfileDir(card.Name), seed.Derive(card.Name), "../../genesis.json", o.roster()); err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,7 @@ func (o Options) roster() string {
 // HandOut replaces the roster file of the authority, and the own one of each gateway and profile.
 func (c *Cluster) HandOut(roster *member.Roster) error {
 	paths := []string{c.RosterPath(), c.MemberRosterPath(Settlement)}
-	for i := range profiles {
+	for i := range profileCount {
 		paths = append(paths, c.MemberRosterPath(MemberName(i)))
 	}
 	for _, p := range c.Where(Process.IsGateway) {

@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 	"tidewater.example/sealed/office"
 )
 
@@ -37,13 +37,13 @@ func (c *Cluster) addOffice(o Options, ports []int) error {
 	at := func(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
 	p := Process{Name: officeName, Seat: -1, Host: loopback, Address: at(ports[0]), Monitor: at(ports[1]), Key: seed.Keys(Settlement).Address().Sign}
 	c.Office = &p
-	if _, err := member.CreateProfile(c.file(p, ""), seed.Derive(Settlement), "../../genesis.json", o.roster()); err != nil {
+	if _, err := profiles.Create(c.file(p, ""), seed.Derive(Settlement), "../../genesis.json", o.roster()); err != nil {
 		return err
 	}
 	err = config.Write(c.ConfigPath(p), config.Office{Profile: ".", Database: "../../data/office/books.db", Listen: p.Address, Monitor: p.Monitor})
 	contact := fmt.Appendf(nil, "address = %q\n", p.Address)
 	names := []string{Settlement}
-	for i := range profiles {
+	for i := range profileCount {
 		names = append(names, MemberName(i))
 	}
 	for _, name := range names {

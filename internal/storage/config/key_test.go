@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 func TestEveryBitOfAKeyFileIsChecked(t *testing.T) {
@@ -22,12 +22,12 @@ func TestEveryBitOfAKeyFileIsChecked(t *testing.T) {
 		t.Fatal(err)
 	}
 	seed := key.Seed()
-	if _, err := member.CreateProfile(dir, seed, "genesis", "roster"); err != nil {
+	if _, err := profiles.Create(dir, seed, "genesis", "roster"); err != nil {
 		t.Fatal(err)
 	}
 	for path, load := range map[string]func() error{
 		signing:                   func() error { _, err := config.LoadKey(signing); return err },
-		filepath.Join(dir, "key"): func() error { _, err := member.LoadProfile(dir); return err },
+		filepath.Join(dir, "key"): func() error { _, err := profiles.Load(dir); return err },
 	} {
 		good, _ := os.ReadFile(path)
 		for bit := range 8 * len(good) {

@@ -1,16 +1,5 @@
-// Package member is who may trade: the roster that the authority signs, and the
-// profile in which one member keeps its key.
+// Package member is who may trade: the roster that the authority signs.
 //
 // The roster goes to gateways and members only. Nodes see only its digest, so nothing
 // that they hold can be matched against a list of members.
-//
-// # Profiles
-//
-// A profile is a folder with key, profile.toml (version = 1, and the paths genesis and roster, from the folder) and
-// checkpoint, which is the latest ProvenCommittee that the member has learned. It is checked when it is read, and
-// becomes the member's pin. If it is missing, unreadable, damaged or older than the roster's pin, it is made again.
-// The Go SDK writes it in the background, so no trade waits for it, and at Close, so a command that times out keeps
-// the committees that it has learned. Processes may share it. A writer makes the folder checkpoint.lock, leaves the
-// file alone if that proves a later committee, and removes the folder. After 5 s of waiting it takes the folder's
-// maker to have been killed, and goes on. A profile may also hold fetched-roster.json, and the folder former.
 package member

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -106,34 +105,6 @@ func TestACardProvesEachKey(t *testing.T) {
 		if bad.Verify(ledger) == nil {
 			t.Errorf("%s: accepted", name)
 		}
-	}
-}
-
-func TestProfile(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "members", "ann")
-	p, err := member.CreateProfile(dir, [32]byte{1}, "../../genesis.json", "/etc/roster.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if p.Genesis != filepath.Join(dir, "../../genesis.json") || p.Roster != "/etc/roster.json" {
-		t.Errorf("paths: %s, %s", p.Genesis, p.Roster)
-	}
-	key := filepath.Join(dir, "key")
-	if info, err := os.Stat(key); err != nil || info.Mode().Perm() != 0o600 {
-		t.Errorf("the key file: %v, %v", info, err)
-	}
-	if _, err := member.CreateProfile(dir, [32]byte{2}, "g", "r"); !errors.Is(err, code.BadConfig) {
-		t.Errorf("creating it twice: %v", err)
-	}
-	if p, err = member.LoadProfile(dir); err != nil || p.Keys.Address() != card("ann", 1).Address {
-		t.Errorf("the key changed: %v", err)
-	}
-
-	if err := os.WriteFile(key, []byte("c0ffee"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := member.LoadProfile(dir); !errors.Is(err, code.BadConfig) || strings.Contains(err.Error(), "c0ffee") {
-		t.Errorf("a damaged key: %v", err)
 	}
 }
 

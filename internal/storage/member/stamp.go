@@ -84,7 +84,7 @@ func MakeOutbox(dir string) error {
 func IsProfilesOutbox(dir string) bool {
 	dir, err := plain.Abs(dir)
 	if err == nil {
-		_, err = os.Stat(filepath.Join(filepath.Dir(dir), settingsFile))
+		_, err = os.Stat(filepath.Join(filepath.Dir(dir), "profile.toml"))
 	}
 	return err == nil && filepath.Base(dir) == OutboxFolder
 }

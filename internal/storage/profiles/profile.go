@@ -1,4 +1,4 @@
-package member
+package profiles
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -46,9 +47,9 @@ type settings struct {
 	Roster  string `toml:"roster"`
 }
 
-// CreateProfile makes a profile for the member with this seed, and never
+// Create makes a profile for the member with this seed, and never
 // overwrites one. The files that it points to need not exist yet.
-func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile, error) {
+func Create(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile, error) {
 	text, err := toml.Marshal(settings{Version: version, Genesis: genesisPath, Roster: rosterPath})
 	if err == nil {
 		err = plain.MakeHome(dir)
@@ -59,23 +60,23 @@ func CreateProfile(dir string, seed [32]byte, genesisPath, rosterPath string) (*
 	if err == nil {
 		err = plain.Create(filepath.Join(dir, settingsFile), text)
 	}
-	outbox := filepath.Join(dir, OutboxFolder)
+	outbox := filepath.Join(dir, member.OutboxFolder)
 	if err == nil {
 		err = plain.MakeDir(outbox)
 	}
 	if err == nil {
-		err = Stamp{State: Complete, Key: share.NewKeys(seed).Address().Sign}.Write(outbox)
+		err = member.Stamp{State: member.Complete, Key: share.NewKeys(seed).Address().Sign}.Write(outbox)
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return nil, code.BadConfig.Errorf("%s holds a profile already; choose another folder", dir)
 	} else if err != nil {
 		return nil, fmt.Errorf("creating the profile: %w", err)
 	}
-	return LoadProfile(dir)
+	return Load(dir)
 }
 
-// LoadProfile reads a profile.
-func LoadProfile(dir string) (*Profile, error) {
+// Load reads a profile.
+func Load(dir string) (*Profile, error) {
 	path := filepath.Join(dir, settingsFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
