@@ -66,7 +66,13 @@ const (
 	ErrMalformed       = code.Malformed       // not well formed
 	ErrTooLarge        = code.TooLarge        // the body is over MaxBody
 	ErrUnauthenticated = code.Unauthenticated // the gateways refuse the member's token
-	ErrReplayed        = code.Replayed        // an Outbox knows the reference as that of a different trade
+	ErrReplayed        = code.Replayed        // the order's key has a different trade, whose receipt comes with the error
+	ErrEnded           = code.Ended           // the order's key has a trade that binds nobody, so the order needs a new key
+	ErrLostKey         = code.LostKey         // the order may have been saved with a former key that the member lacks
+	ErrTooEarly        = code.TooEarly        // the order's key is dated over ten minutes ahead of the ledger
+	ErrNeedsUpgrade    = code.NeedsUpgrade    // the member is from before version 4, and has not run Upgrade
+	ErrOldLedger       = code.OldLedger       // the ledger runs a version before 4, in which this SDK only reads
+	ErrExpiredDraft    = code.ExpiredDraft    // an earlier build's draft is not saved, and never can be
 	ErrUnknownMember   = code.UnknownMember   // not on the roster
 	ErrBadShare        = code.BadShare        // a share fails its commitment
 	ErrBadReceipt      = code.BadReceipt      // a receipt does not prove what it says

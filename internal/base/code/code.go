@@ -20,6 +20,12 @@ const (
 	TooLarge        Code = "too_large"       // over a size limit
 	Unauthenticated Code = "unauthenticated" // the sender is not who may send this
 	Replayed        Code = "replayed"        // already seen, or meant for another time
+	Ended           Code = "ended"           // an order's key has a trade that binds nobody, and will never have another
+	LostKey         Code = "lost_key"        // an order may have been saved with a member's former key, which the profile lacks
+	TooEarly        Code = "too_early"       // an order's key is dated too far ahead of the ledger
+	NeedsUpgrade    Code = "needs_upgrade"   // a member from before version 4 lacks its list of old references
+	OldLedger       Code = "old_ledger"      // the ledger runs a version of the protocol in which this build saves nothing
+	ExpiredDraft    Code = "expired_draft"   // a draft of an earlier build is not saved, and never can be
 	BadShare        Code = "bad_share"       // a share or proof fails its commitment
 	BadBatch        Code = "bad_batch"       // a batch, column or certificate fails its checks
 	BadBlock        Code = "bad_block"       // a block or its seal fails its checks
