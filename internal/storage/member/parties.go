@@ -1,7 +1,10 @@
 package member
 
 import (
+	"cmp"
+
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -16,7 +19,7 @@ const (
 	RetiredAuthor       Refusal = "retired_author"       // the author's key had been retired
 	UnknownCounterparty Refusal = "unknown_counterparty" // the counterparty's signing key had not been admitted
 	RetiredCounterparty Refusal = "retired_counterparty" // the counterparty's keys had been retired
-	WrongReadKey        Refusal = "wrong_read_key"       // the read key is not the counterparty's, who so cannot find the trade
+	WrongReadKey        Refusal = "wrong_read_key"       // a read key is not on its party's card, so that party cannot find the trade
 )
 
 // Parties names the members on the two sides of a trade. A side that is not
@@ -56,22 +59,33 @@ func (r *Roster) Covers(inForce ledger.RosterRef) bool {
 	}
 }
 
-// Parties judges a trade's author and counterparty by the roster that was in force
-// at the trade's block. Every roster that covers that one gives the same answer, and
-// any other gives the error StaleRoster.
+// Parties is Verdict for an author of whom only the signing key is known. It cannot see that a trade of version 4
+// names a wrong read key for its author, so judge a trade that was read by Verdict.
 func (r *Roster) Parties(author sign.PublicKey, to share.Address, inForce ledger.RosterRef) (Parties, error) {
+	return r.Verdict(share.Address{Sign: author}, to, inForce)
+}
+
+// Verdict judges a trade's author and counterparty by the roster that was in force
+// at the trade's block. Every roster that covers that one gives the same answer, and
+// any other gives the error StaleRoster. A trade from before version 4 names no read key for its
+// author, so from.Read is zero, which no reader accepts in a later trade.
+func (r *Roster) Verdict(from, to share.Address, inForce ledger.RosterRef) (Parties, error) {
 	if !r.Covers(inForce) {
 		return Parties{}, code.StaleRoster.Errorf("the trade was saved under the ledger's roster %d; get that roster or a later one", max(inForce.Number, 1))
 	}
-	from, authorRefusal := r.holder(author, inForce.Number, UnknownAuthor, RetiredAuthor)
+	author, authorRefusal := r.holder(from.Sign, inForce.Number, UnknownAuthor, RetiredAuthor)
 	counterparty, refusal := r.holder(to.Sign, inForce.Number, UnknownCounterparty, RetiredCounterparty)
 	if refusal == "" && counterparty.Address != to {
 		counterparty, refusal = Card{}, WrongReadKey
 	}
-	if authorRefusal != "" {
+	namesReadKey := from.Read != group.Encoded{}
+	switch {
+	case authorRefusal != "":
 		refusal = authorRefusal
+	case namesReadKey && author.Address != from:
+		author, refusal = Card{}, cmp.Or(refusal, WrongReadKey)
 	}
-	return Parties{Author: from.Name, To: counterparty.Name, Refusal: refusal}, nil
+	return Parties{Author: author.Name, To: counterparty.Name, Refusal: refusal}, nil
 }
 
 // holder returns the card with this key if it held under the roster of this number,

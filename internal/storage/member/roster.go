@@ -334,8 +334,21 @@ func (r *Roster) AddressesOf(name string) (addresses []share.Address) {
 	return addresses
 }
 
+// CardsBefore returns the cards that a member had before one of r's cards, the oldest first. All of them are retired.
+func (r *Roster) CardsBefore(card Card) (earlier []Card) {
+	if card.Since <= 1 { // no roster came before, which spares most members the search
+		return nil
+	}
+	for i := range r.Cards {
+		if c := &r.Cards[i]; c.Name == card.Name && c.Since < card.Since {
+			earlier = append(earlier, *c)
+		}
+	}
+	return earlier
+}
+
 // ByKey finds the card with this signing key, which may be retired. A nil roster
-// has none. To judge a saved trade, use Parties.
+// has none. To judge a saved trade, use Verdict.
 func (r *Roster) ByKey(key sign.PublicKey) (Card, bool) {
 	if !r.verified() {
 		return Card{}, false
