@@ -7,5 +7,8 @@ import (
 	"os"
 )
 
-// copyAccess does nothing on these systems, where a file takes its access from its folder.
-func copyAccess(*os.File, fs.FileInfo) {}
+// CopyAccess does nothing on these systems, where a file takes its access from its folder.
+func CopyAccess(*os.File, fs.FileInfo) {}
+
+// GiveToFolderOwner does nothing on these systems, for the same reason.
+func GiveToFolderOwner(string) {}

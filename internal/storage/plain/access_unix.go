@@ -5,12 +5,13 @@ package plain
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
-// copyAccess gives f the owner, group and mode of old, as far as this user and the file system allow.
+// CopyAccess gives f the owner, group and mode of old, as far as this user and the file system allow.
 // If the group cannot be kept, its rights do not pass to another.
-func copyAccess(f *os.File, old fs.FileInfo) {
+func CopyAccess(f *os.File, old fs.FileInfo) {
 	mode, owner := old.Mode().Perm(), old.Sys().(*syscall.Stat_t)
 	err := f.Chown(-1, int(owner.Gid))
 	if err != nil {
@@ -18,4 +19,15 @@ func copyAccess(f *os.File, old fs.FileInfo) {
 	}
 	_ = f.Chmod(mode)
 	_ = f.Chown(int(owner.Uid), -1)
+}
+
+// GiveToFolderOwner gives a file or folder that root has just made to the owner of the folder that holds it. For any other user it does nothing.
+func GiveToFolderOwner(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if folder, err := os.Stat(filepath.Dir(path)); err == nil {
+		owner := folder.Sys().(*syscall.Stat_t)
+		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // some file systems have no owners
+	}
 }

@@ -39,7 +39,7 @@ func place(path string, data []byte, old fs.FileInfo, move func(from, to string)
 		return err
 	}
 	if old != nil {
-		copyAccess(f, old)
+		CopyAccess(f, old)
 	}
 	_, err = f.Write(data)
 	err = errors.Join(err, f.Sync(), f.Close())
