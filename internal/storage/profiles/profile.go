@@ -1,6 +1,7 @@
 package profiles
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,12 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
@@ -36,8 +40,9 @@ const (
 type Profile struct {
 	Dir             string
 	Keys            *share.Keys
-	Former          []*share.Keys // those that Keys has replaced
-	Genesis, Roster string        // paths
+	Former          []*share.Keys  // those that Keys has replaced
+	Genesis, Roster string         // paths
+	FirstCard       sign.PublicKey // or zero; see SetFirstCard
 }
 
 // settings is profile.toml. A relative path starts at the profile.
@@ -45,12 +50,15 @@ type settings struct {
 	Version int    `toml:"version"`
 	Genesis string `toml:"genesis"`
 	Roster  string `toml:"roster"`
+
+	// FirstCard is the signing key of the member's oldest card that an order's key with no time may have a trade under.
+	FirstCard string `toml:"first_card,omitempty"`
 }
 
 // Create makes a profile for the member with this seed, and never
 // overwrites one. The files that it points to need not exist yet.
 func Create(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile, error) {
-	text, err := toml.Marshal(settings{Version: version, Genesis: genesisPath, Roster: rosterPath})
+	content, err := toml.Marshal(settings{Version: version, Genesis: genesisPath, Roster: rosterPath})
 	if err == nil {
 		err = plain.MakeHome(dir)
 	}
@@ -58,7 +66,7 @@ func Create(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile
 		err = plain.Create(filepath.Join(dir, keyFile), config.MemberSeed.Line(seed))
 	}
 	if err == nil {
-		err = plain.Create(filepath.Join(dir, settingsFile), text)
+		err = plain.Create(filepath.Join(dir, settingsFile), content)
 	}
 	outbox := filepath.Join(dir, member.OutboxFolder)
 	if err == nil {
@@ -78,13 +86,13 @@ func Create(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile
 // Load reads a profile.
 func Load(dir string) (*Profile, error) {
 	path := filepath.Join(dir, settingsFile)
-	text, err := os.ReadFile(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("%v; give the folder of a member's profile", err)
 	}
 	var s settings
-	if err := config.DecodeTOML(text, &s); err != nil {
-		return nil, code.BadConfig.Errorf("%s: %v; it takes version, genesis and roster", path, err)
+	if err := config.DecodeTOML(content, &s); err != nil {
+		return nil, code.BadConfig.Errorf("%s: %v; it takes version, genesis, roster and first_card", path, err)
 	}
 	switch {
 	case s.Version == 0:
@@ -98,6 +106,10 @@ func Load(dir string) (*Profile, error) {
 	if err != nil {
 		return nil, code.BadConfig.Errorf("%s: %v", path, err)
 	}
+	var firstCard sign.PublicKey
+	if s.FirstCard != "" && firstCard.UnmarshalText([]byte(s.FirstCard)) != nil {
+		return nil, code.BadConfig.Errorf("%s: first_card: is not a signing key in hexadecimal, as on a card; remove it, and set it again", path)
+	}
 
 	seed, _, err := config.LoadSeed(filepath.Join(dir, keyFile), config.MemberSeed)
 	if err != nil {
@@ -107,7 +119,28 @@ func Load(dir string) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Former: former, Genesis: s.Genesis, Roster: s.Roster}, nil
+	return &Profile{Dir: dir, Keys: share.NewKeys(seed), Former: former, Genesis: s.Genesis, Roster: s.Roster, FirstCard: firstCard}, nil
+}
+
+// firstCardLine matches the setting in profile.toml, which has no tables.
+var firstCardLine = regexp.MustCompile(`(?m)^[ \t]*["']?first_card["']?[ \t]*=.*\n?`)
+
+// SetFirstCard writes the setting first_card into a profile, and keeps the file's other lines and comments.
+func SetFirstCard(dir string, key sign.PublicKey) error {
+	path := filepath.Join(dir, settingsFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("setting first_card: %w", err)
+	}
+	rest := bytes.TrimRight(firstCardLine.ReplaceAll(text.Decode(data), nil), "\r\n")
+	data = fmt.Appendf(rest, "\nfirst_card = '%v'\n", key)
+	if err := config.DecodeTOML(data, new(settings)); err != nil {
+		return code.BadConfig.Errorf("%s: %v; mend the file, or write first_card = '%v' into it by hand", path, err, key)
+	}
+	if err := plain.Replace(path, data); err != nil {
+		return fmt.Errorf("setting first_card: %w", err)
+	}
+	return nil
 }
 
 // loadFormer reads each file whose name ends in "key". A crash may have left temporary files beside them.
