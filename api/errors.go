@@ -76,7 +76,7 @@ func connectCode(c code.Code) connect.Code {
 		return connect.CodePermissionDenied
 	case code.UnknownID:
 		return connect.CodeNotFound
-	case code.Replayed, code.StaleEpoch, code.ExpiredDecree, code.ForeignDecree:
+	case code.Replayed, code.StaleEpoch, code.StaleRoster, code.ExpiredDecree, code.ForeignDecree:
 		return connect.CodeFailedPrecondition
 	case code.Throttled, code.Overloaded:
 		return connect.CodeResourceExhausted

@@ -135,7 +135,10 @@ type SubmitResponse struct {
 	// If not zero, a handover is about to close. The caller may fetch the hint at a random moment within this time.
 	HintWithinMs uint32 `protobuf:"varint,2,opt,name=hint_within_ms,json=hintWithinMs,proto3" json:"hint_within_ms,omitempty"`
 	// In place of the refusal stale_epoch, if the hinted epoch has begun: what makes the hint a proven committee.
-	Completion    []byte `protobuf:"bytes,3,opt,name=completion,proto3" json:"completion,omitempty"`
+	Completion []byte `protobuf:"bytes,3,opt,name=completion,proto3" json:"completion,omitempty"`
+	// In place of the refusal stale_roster: the header and seal of a block that names a later roster than the split does.
+	// The split can no longer be saved. That does not show that its ID is free, since it may have been saved before.
+	StaleRoster   []byte `protobuf:"bytes,4,opt,name=stale_roster,json=staleRoster,proto3" json:"stale_roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,13 @@ func (x *SubmitResponse) GetHintWithinMs() uint32 {
 func (x *SubmitResponse) GetCompletion() []byte {
 	if x != nil {
 		return x.Completion
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetStaleRoster() []byte {
+	if x != nil {
+		return x.StaleRoster
 	}
 	return nil
 }
@@ -1880,13 +1890,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"H\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05split\x18\x01 \x01(\fR\x05split\x12!\n" +
-	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"p\n" +
+	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"\x93\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12$\n" +
 	"\x0ehint_within_ms\x18\x02 \x01(\rR\fhintWithinMs\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x03 \x01(\fR\n" +
-	"completion\"U\n" +
+	"completion\x12!\n" +
+	"\fstale_roster\x18\x04 \x01(\fR\vstaleRoster\"U\n" +
 	"\rLookupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x16\n" +
