@@ -1,0 +1,96 @@
+package client
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/oldrefs"
+)
+
+// oldReferences is a member's list of the references that it used before version 4. Copies of a Member share one.
+type oldReferences struct {
+	path string // or empty, if the list lasts only as long as the process
+
+	mu   sync.Mutex
+	list *oldrefs.List // or nil
+	file fs.FileInfo   // that list was read from
+}
+
+// WithOldReferences returns a copy of m that keeps the result of [Member.Upgrade] in a file. A member from [Open] has
+// one in its profile. Any other must call Upgrade again after each start, unless it is given such a file.
+func (m *Member) WithOldReferences(path string) *Member {
+	listing := *m
+	listing.old = &oldReferences{path: path}
+	return &listing
+}
+
+// get returns the list, or nil if there is none. Another process may write the file at any time, so each call looks at it.
+func (o *oldReferences) get() (*oldrefs.List, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.path == "" {
+		return o.list, nil
+	}
+	file, err := os.Stat(o.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.list, nil // a list stays true when its file is removed
+	} else if err != nil {
+		return nil, code.BadConfig.Errorf("reading the list of old references: %v", err)
+	}
+	if o.file != nil && os.SameFile(file, o.file) && file.ModTime().Equal(o.file.ModTime()) {
+		return o.list, nil
+	}
+	list, err := oldrefs.Read(o.path)
+	if errors.Is(err, oldrefs.ErrDamaged) {
+		return nil, code.Damaged.Errorf("%s is damaged. Restore it from a backup, or remove it and run `sealed member upgrade` again", o.path)
+	} else if err != nil {
+		return nil, code.BadConfig.Errorf("reading the list of old references: %v", err)
+	}
+	o.list, o.file = list, file
+	return list, nil
+}
+
+// put makes a list the member's, durably if it has a file.
+func (o *oldReferences) put(list *oldrefs.List) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.path != "" {
+		if err := list.Write(o.path); err != nil {
+			return code.BadConfig.Errorf("writing the list of old references: %v", err)
+		}
+	}
+	o.list, o.file = list, nil
+	return nil
+}
+
+// oldList returns the member's list, or nil. It refuses one that was made for somebody else.
+func (m *Member) oldList() (*oldrefs.List, error) {
+	list, err := m.old.get()
+	if list == nil {
+		return nil, err
+	}
+	card, listed := m.ledger.Roster().ByKey(m.Address().Sign)
+	if list.Ledger != m.ledger.verifier.Ledger() || listed && card.Name != list.Member {
+		return nil, code.BadConfig.Errorf("%s belongs to another member or ledger. Remove it, and run `sealed member upgrade` again", m.old.path)
+	}
+	return list, nil
+}
+
+// hasUnsearchedKey reports whether the member has regained a key that was lost when its list was made. The list then lacks that key's trades.
+func (m *Member) hasUnsearchedKey(list *oldrefs.List) bool {
+	return slices.ContainsFunc(m.allKeys(), func(keys *Keys) bool { return slices.Contains(list.Unsearched, keys.Address().Sign) })
+}
+
+// oldTrade returns the trade that an order's key had before version 4, in any spelling. Without haveList, nothing is known of any key.
+func (m *Member) oldTrade(key string) (id ID, found, haveList bool, err error) {
+	list, err := m.oldList()
+	if list == nil || m.hasUnsearchedKey(list) {
+		return id, false, false, err
+	}
+	id, found = list.Find(append([]string{key}, Spellings(key)...))
+	return id, found, true, nil
+}
