@@ -249,10 +249,11 @@ func (h archiveHost) fetchBundle(ctx context.Context, want fetch.Want, bundle []
 	return err
 }
 
-// CountHolders asks only while this node deals, so that the samples' cost does not grow with the standbys.
+func (h archiveHost) Deals() bool { return h.now().dealer }
+
 func (h archiveHost) CountHolders(ctx context.Context, id batch.ID, m *batch.Manifest) (seats int, asked bool) {
 	v := h.now()
-	if !v.dealer || !h.caughtUp.Load() {
+	if !h.caughtUp.Load() {
 		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*coldTimeout)

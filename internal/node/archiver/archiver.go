@@ -90,7 +90,9 @@ type Host interface {
 	FetchColumns(ctx context.Context, id batch.ID, m *batch.Manifest) ([]batch.Column, error)
 	// FetchBundles is FetchColumns for many batches, in few requests. It leaves out any that takes a search of its own.
 	FetchBundles(ctx context.Context, ids []batch.ID, manifests []*batch.Manifest) map[batch.ID][]batch.Column
-	// CountHolders returns how many seats' dealers can show their column of a batch, or false if this node is not to ask.
+	// Deals reports whether the node holds a seat in the sitting committee.
+	Deals() bool
+	// CountHolders returns how many seats' dealers can show their column of a batch, or false if this node cannot ask.
 	CountHolders(ctx context.Context, id batch.ID, m *batch.Manifest) (seats int, asked bool)
 }
 
@@ -121,6 +123,8 @@ type Archiver struct {
 	settling      sync.Once
 
 	unstored, overdue, fewestSeats atomic.Int64
+
+	twins twins
 
 	marking sync.Mutex         // held while Marks are used
 	mark    watermark.Verified // as last stored
@@ -170,14 +174,6 @@ func (a *Archiver) warn(ctx context.Context, what string, err error) {
 
 // poll is the pause between two looks at the archives.
 func (a *Archiver) poll() time.Duration { return a.Wait / 10 }
-
-// checkKeeps fails with [archive.ErrUnsafe] for a folder that may be a bare mount point, and for a bucket that a bad node could empty.
-func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
-	if a.KeyMayDelete && !site.IsFolder() {
-		return nil
-	}
-	return site.CheckKeeps(ctx)
-}
 
 var errReplaced = errors.New("this node has no seat")
 

@@ -96,7 +96,7 @@ func (a *Archiver) look(l *loop, f *fileState, readBack bool, wait time.Duration
 		f.lacking = time.Now()
 	}
 	if f.Volume < a.Store.Base().Volumes {
-		a.noteLoss(f.File)
+		a.noteLoss(f.File, f.lack())
 	}
 	if left := max(a.turn(f.File)-time.Since(f.lacking), time.Until(f.nextPut)); left > 0 {
 		f.nextLook = time.Now().Add(min(left, a.Wait/2))
@@ -107,6 +107,17 @@ func (a *Archiver) look(l *loop, f *fileState, readBack bool, wait time.Duration
 		f.failures, f.failed = f.failures+1, time.Now()
 	}
 	return err
+}
+
+// lack returns the flaw of a file that has no good copy. One that only fails to be read is not lost: it may be in
+// cold storage, or behind a wrong policy. An operator may write off what is called lost.
+func (f *fileState) lack() flaw {
+	for _, c := range f.copies {
+		if !c.forged && c.isFalse() {
+			return unreadable
+		}
+	}
+	return lost
 }
 
 // candidates takes in a listing, and returns the first few copies that are worth reading.

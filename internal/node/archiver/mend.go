@@ -71,7 +71,7 @@ func (m *mender) gather() {
 			if found > fresh && state.mended {
 				state.mended, state.nextLook = false, time.Time{}
 			}
-			if found == lost && state.lacking.IsZero() { // the siblings' turns count from now
+			if found >= unreadable && state.lacking.IsZero() { // the siblings' turns count from now
 				state.lacking = time.Now()
 			}
 		}
@@ -161,7 +161,7 @@ func (m *mender) mend(f *fileState) error {
 	switch {
 	case err != nil || f.verified.IsZero():
 		return err
-	case m.flawOf(f.File) == lost || f.young: // as before a drop, it is read once more after the wait
+	case m.flawOf(f.File) >= unreadable || f.young: // as before a drop, it is read once more after the wait
 		m.Log.Info("an archive has a lost file again", "archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String(), "put", f.puts > 0)
 		f.mended, f.young, f.nextLook = true, false, time.Now().Add(m.Wait)
 		m.noteFlaw(f.File, fresh)
@@ -208,7 +208,12 @@ func (m *mender) noteSearch(f cold.File, failed bool) {
 			tell = s.unsafe == nil && !m.givenUp(s, f.Volume, m.Host.State().WrittenOff)
 		}
 	})
-	if tell && m.loop.ctx.Err() == nil {
+	switch {
+	case !tell || m.loop.ctx.Err() != nil:
+	case m.flawOf(f) == unreadable:
+		m.Log.Warn("an archive fails to read a volume that it lists, and the other nodes cannot supply it; see the runbook's section \"Archive\"",
+			"archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String())
+	default:
 		m.Log.Warn("the other nodes cannot supply a volume that an archive has lost; see the runbook's section \"Archive\"",
 			"archive", f.Site.String(), "volume", f.Volume, "file", f.Kind.String(), "positions_of_lost_volumes", m.positions(f.Volume).String())
 	}

@@ -193,6 +193,8 @@ func (m *member) HasReached(context.Context, sign.PublicKey, uint64) bool {
 
 func (m *member) Stocked() {}
 
+func (m *member) Deals() bool { return true }
+
 func (m *member) CaughtUp() bool { return !m.rig.blackout.Load() }
 
 func (m *member) Verified() watermark.Verified {

@@ -55,7 +55,7 @@ func (a *Archiver) scrubDepth(f cold.File) depth {
 // noteDamage records what a check outside a survey has found.
 func (a *Archiver) noteDamage(f cold.File, damage error) {
 	if errors.Is(damage, volume.ErrFalse) {
-		a.noteLoss(f)
+		a.noteLoss(f, lost)
 	} else if damage != nil {
 		a.suspect(f)
 	}

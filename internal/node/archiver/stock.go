@@ -22,9 +22,10 @@ const startGrace = 5 * time.Second
 type flaw int
 
 const (
-	fresh    flaw = iota + 1 // it was made again and read back, but a store that does not sync could still lose it
-	doubtful                 // it may be there, but has not passed a check
-	lost                     // the archive has answered, and has no true copy
+	fresh      flaw = iota + 1 // it was made again and read back, but a store that does not sync could still lose it
+	doubtful                   // it may be there, but has not passed a check
+	unreadable                 // the archive lists a copy that may be true, and has long failed to read it
+	lost                       // the archive has answered, and has no true copy
 )
 
 // A stock is what the node knows of the dropped volumes in one archive. Archiver.mu guards it.
@@ -109,14 +110,14 @@ func (a *Archiver) Fit() error {
 	}) {
 		return nil
 	}
-	return a.lack(relied, lost, a.Host.State().WrittenOff)
+	return a.lack(relied, unreadable, a.Host.State().WrittenOff)
 }
 
 // lostColumns counts the volumes whose trades the archive cannot serve.
 func (s *stock) lostColumns() int {
 	gone := make(map[uint64]bool)
 	for f, found := range s.flaws {
-		if found == lost && f.Kind != volume.Seals {
+		if found >= unreadable && f.Kind != volume.Seals {
 			gone[f.Volume] = true
 		}
 	}
@@ -175,9 +176,11 @@ func (a *Archiver) lack(among []*stock, grave flaw, writtenOff ledger.Spans) err
 				a.givenUp(s, f.Volume, writtenOff) && (grave > fresh || s.sought[f.Volume]) // a vote waits for one search, and readiness for each
 		})
 		switch {
-		case held, grave == lost && f.Kind == volume.Seals: // a trade is rebuilt without its seal
+		case held, grave == unreadable && f.Kind == volume.Seals: // a trade is rebuilt without its seal
 		case best.flaws[f] == fresh:
 			return fmt.Errorf("%v has its lost volumes again, and they count once they have lasted for %v", best.site, a.Wait)
+		case best.flaws[f] == unreadable:
+			return fmt.Errorf("%v lists volumes that this node has dropped, and fails to read them", best.site)
 		default:
 			return fmt.Errorf("%v lacks a good copy of volumes that this node has dropped", best.site)
 		}
@@ -238,16 +241,16 @@ func (a *Archiver) noteFlaw(f cold.File, found flaw) {
 	a.change(f.Site, func(s *stock) { s.note(f, found) })
 }
 
-// noteLoss is noteFlaw for a loss that no survey has found. Losses come together, so one that is news calls for a survey.
-func (a *Archiver) noteLoss(f cold.File) {
+// noteLoss is noteFlaw for a file that is lost or unreadable, and that no survey has found so. Those come together, so one that is news calls for a survey.
+func (a *Archiver) noteLoss(f cold.File, found flaw) {
 	a.change(f.Site, func(s *stock) {
 		s.stale = s.stale || s.flaws[f] < doubtful
-		s.note(f, lost)
+		s.note(f, found)
 	})
 }
 
 func (s *stock) note(f cold.File, found flaw) {
-	if found == lost && s.flaws[f] != lost {
+	if found >= unreadable && s.flaws[f] < unreadable {
 		s.stranded = false
 		delete(s.sought, f.Volume)
 	}
@@ -259,9 +262,10 @@ func (s *stock) note(f cold.File, found flaw) {
 
 // A count is what the gauges say, at one moment.
 type count struct {
-	lost     int   // volumes of which some archive lacks a file
-	unlisted int   // the most that are neither proven nor lost, in any archive
-	unproven []int // by archive, for whatever reason
+	lost       int   // volumes of which some archive lacks a file
+	unreadable int   // those of which some archive fails to read one
+	unlisted   int   // the most that are neither proven nor lost, in any archive
+	unproven   []int // by archive, for whatever reason
 }
 
 func (a *Archiver) count() (c count) {
@@ -273,12 +277,14 @@ func (a *Archiver) count() (c count) {
 	if !listed && a.debt() == nil { // a node that was replaced answers for none
 		return c
 	}
-	anywhere := make(map[uint64]bool)
+	anywhere, unread := make(map[uint64]bool), make(map[uint64]bool)
 	for i, s := range a.stocks {
 		flawed, gone := make(map[uint64]bool), make(map[uint64]bool)
 		for f, found := range s.flaws {
 			if flawed[f.Volume] = true; found == lost {
 				gone[f.Volume], anywhere[f.Volume] = true, true
+			} else if found == unreadable {
+				unread[f.Volume] = true
 			}
 		}
 		c.unproven[i] = min(dropped, len(flawed)+int(s.unchecked))
@@ -287,6 +293,6 @@ func (a *Archiver) count() (c count) {
 		}
 		c.unlisted = max(c.unlisted, c.unproven[i]-len(gone))
 	}
-	c.lost = len(anywhere)
+	c.lost, c.unreadable = len(anywhere), len(unread)
 	return c
 }

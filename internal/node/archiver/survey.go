@@ -163,7 +163,7 @@ func (w *surveyor) checkVolume(number uint64, seat int) error {
 	l.hurried = w.Store.OwesVolumes() // the node's vote waits
 	unread := w.unread <= number && number < w.droppedBefore
 	for _, f := range filesAt(w.site, number, seat) {
-		if w.flawOf(f) == lost {
+		if w.flawOf(f) >= unreadable {
 			continue
 		}
 		_, damage, err := w.check(l, f, func(c archive.Copy) depth {

@@ -164,7 +164,7 @@ func TestADecayedCommonFileIsNotTakenForALossEverywhere(t *testing.T) {
 
 		// The mender runs alone, since the survey of a large archive reads only the tables of most files.
 		m.change(m.Reader.Sites[0], func(s *stock) { s.unsafe = nil })
-		m.noteLoss(cold.File{Site: m.Reader.Sites[0], Volume: 2})
+		m.noteLoss(cold.File{Site: m.Reader.Sites[0], Volume: 2}, lost)
 		ctx, cancel := context.WithTimeout(t.Context(), settle)
 		defer cancel()
 		m.mendVolumes(ctx)

@@ -7,9 +7,9 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
-	"hash"
 	"io"
 )
 
@@ -35,6 +35,12 @@ type Keeper interface {
 	CheckKeeps(ctx context.Context) error
 }
 
+// An Expirer is an Archive whose store can have rules of its own that remove files, or put them out of reach.
+type Expirer interface {
+	// CheckLasts fails with ErrUnsafe if such a rule covers the archive, or if the store will not say.
+	CheckLasts(ctx context.Context) error
+}
+
 // ErrUnsafe means that an archive works, but that no history may depend on it until its operator has acted.
 var ErrUnsafe = errors.New("until then nothing counts as kept there")
 
@@ -48,26 +54,26 @@ type Copy struct {
 type Sum struct {
 	Size   int64
 	SHA256 [sha256.Size]byte
+	MD5    [md5.Size]byte // S3 requires it of every put under Object Lock
 }
 
 // SumOf returns the sum of what write writes.
 func SumOf(write func(io.Writer) error) (Sum, error) {
-	s := summer{Hash: sha256.New()}
-	err := write(&s)
-	return Sum{s.size, [sha256.Size]byte(s.Sum(nil))}, err
+	var size counter
+	strong, weak := sha256.New(), md5.New()
+	err := write(io.MultiWriter(&size, strong, weak))
+	return Sum{int64(size), [sha256.Size]byte(strong.Sum(nil)), [md5.Size]byte(weak.Sum(nil))}, err
 }
 
 // PutBytes is Put for a file in memory.
 func PutBytes(ctx context.Context, a Archive, name string, data []byte) (Copy, error) {
-	return a.Put(ctx, name, bytes.NewReader(data), Sum{int64(len(data)), sha256.Sum256(data)})
+	return a.Put(ctx, name, bytes.NewReader(data), Sum{int64(len(data)), sha256.Sum256(data), md5.Sum(data)})
 }
 
-type summer struct {
-	hash.Hash
-	size int64
-}
+// A counter counts the bytes that are written to it.
+type counter int64
 
-func (s *summer) Write(p []byte) (int, error) {
-	s.size += int64(len(p))
-	return s.Hash.Write(p)
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
 }

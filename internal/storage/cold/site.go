@@ -3,6 +3,7 @@ package cold
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -78,13 +79,40 @@ func (s *Site) CheckKeeps(ctx context.Context) error {
 	return nil
 }
 
-// TakesPuts reports whether the archive takes one byte, under a name that nothing reads.
-func (s *Site) TakesPuts(ctx context.Context) bool {
-	err := s.request(ctx, requestTimeout, func(ctx context.Context) error {
-		_, err := archive.PutBytes(ctx, s, volume.Prefix(s.ledger)+"trial", []byte("\n"))
+// CheckLasts implements [archive.Expirer].
+func (s *Site) CheckLasts(ctx context.Context) error {
+	if expirer, ok := s.Archive.(archive.Expirer); ok {
+		return s.request(ctx, requestTimeout, expirer.CheckLasts)
+	}
+	return nil
+}
+
+// PutToken puts one byte under a new random name, and returns that.
+func (s *Site) PutToken(ctx context.Context) (name string, err error) {
+	name = volume.Prefix(s.ledger) + "tokens/" + rand.Text()
+	return name, s.putByte(ctx, name)
+}
+
+// HasToken reports whether the archive lists a name that PutToken returned, here or in another archive.
+func (s *Site) HasToken(ctx context.Context, name string) (has bool, err error) {
+	err = s.request(ctx, requestTimeout, func(ctx context.Context) error {
+		copies, err := s.List(ctx, name)
+		has = len(copies) > 0
 		return err
 	})
-	return err == nil
+	return has, err
+}
+
+// TakesPuts reports whether the archive takes one byte, under a name that nothing reads.
+func (s *Site) TakesPuts(ctx context.Context) bool {
+	return s.putByte(ctx, volume.Prefix(s.ledger)+"trial") == nil
+}
+
+func (s *Site) putByte(ctx context.Context, name string) error {
+	return s.request(ctx, requestTimeout, func(ctx context.Context) error {
+		_, err := archive.PutBytes(ctx, s, name, []byte("\n"))
+		return err
+	})
 }
 
 // Copies lists those of a volume's file that may be true. The largest come first, and

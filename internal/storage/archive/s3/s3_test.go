@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -32,7 +33,7 @@ func put(t *testing.T, a archive.Archive, name string, data []byte) archive.Copy
 }
 
 func sumOf(data []byte) archive.Sum {
-	return archive.Sum{Size: int64(len(data)), SHA256: sha256.Sum256(data)}
+	return archive.Sum{Size: int64(len(data)), SHA256: sha256.Sum256(data), MD5: md5.Sum(data)}
 }
 
 func wantCopy(t *testing.T, a archive.Archive, c archive.Copy, want []byte) {

@@ -57,10 +57,7 @@ func Start(t testing.TB) *Server {
 	}
 	for !s.listen(paths[0]) { // another process may take the port first
 	}
-	admin := exec.Command(paths[0], "admin", "--access", ownerKey, "--secret", secret, "--endpoint-url", "http://"+s.address,
-		"create-user", "--access", nodesKey, "--secret", secret, "--role", "user")
-	admin.Stderr = t.Output()
-	s.check(admin.Run())
+	s.admin("create-user", "--access", nodesKey, "--secret", secret, "--role", "user")
 	const profile = "[%s]\naws_access_key_id = %s\naws_secret_access_key = %s\n"
 	keys := fmt.Sprintf(profile+profile, "default", nodesKey, secret, "owner", ownerKey, secret)
 	s.check(os.WriteFile(filepath.Join(s.dir, "credentials"), []byte(keys), 0o600))
@@ -72,6 +69,19 @@ func Start(t testing.TB) *Server {
 	s.check(s.Owner.EnableVersioning(t.Context(), Bucket))
 	s.check(s.Owner.SetBucketPolicy(t.Context(), Bucket, string(policy)))
 	return s
+}
+
+func (s *Server) admin(args ...string) {
+	paths, _ := program() // Start has checked it
+	admin := exec.Command(paths[0], append([]string{"admin", "--access", ownerKey, "--secret", secret, "--endpoint-url", "http://" + s.address}, args...)...)
+	admin.Stderr = s.t.Output()
+	s.check(admin.Run())
+}
+
+// SetNodesSecret gives the nodes' key another secret, and returns the server's endpoint.
+func (s *Server) SetNodesSecret(secret string) (endpoint string) {
+	s.admin("update-user", "--access", nodesKey, "--secret", secret)
+	return "http://" + s.address
 }
 
 // listen starts the server on a free port, and reports whether it got that.
