@@ -135,6 +135,9 @@ func (c *settleCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if f.LacksDeals() {
+			fmt.Fprintf(os.Stderr, "An earlier build began %s, so it goes on without the columns of deals. Settle into a new file to get them.\n", c.Out)
+		}
 		return errors.Join(c.resume(ctx, member, f), f.Close())
 	})
 }

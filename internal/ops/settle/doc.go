@@ -28,8 +28,9 @@
 //
 // Each trade gets one verdict, which JSON and CSV both give. kind is deal, cancel, void, energy, other, malformed,
 // written_off or refused, and refusal says why a trade is refused. Only energy fills the fields for a seller, a
-// buyer, a price and an amount. In JSON the first three kinds have their terms under deal, and several lines can be
-// about one deal. A party is named only if its whole address held when the trade was saved. data is the body in
+// buyer, a price and an amount. The first three kinds have their terms apart: under deal in JSON, and in the
+// columns from deal to ends_deal in CSV. Several lines can be about one deal.
+// A party is named only if its whole address held when the trade was saved. data is the body in
 // base64.
 //
 // Each line has count, the number of trades up to it, by which a later run finds the gaps. It ends in checksum, the

@@ -66,7 +66,8 @@ func (f *File) resume() error {
 	}
 	t := f.stored
 	f.Last, f.count = client.Entry{Position: t.head.Position, ID: t.head.ID, Time: t.head.Time}, t.head.Count
-	if t.header == csvHeader {
+	f.format = t.format
+	if t.header == t.format.csvHeader(false) {
 		f.origin = Origin{} // it has no columns for that
 	}
 	f.size = min(t.head.end, t.size)
@@ -79,6 +80,9 @@ func (f *File) resume() error {
 	}
 	return err
 }
+
+// LacksDeals reports whether the file was begun in CSV before deals had columns. It goes on without them.
+func (f *File) LacksDeals() bool { return f.format == shortCSV }
 
 // check reads the whole file, and notes the positions that it lacks.
 func (f *File) check() error {
@@ -103,7 +107,7 @@ func (f *File) check() error {
 	if err != nil {
 		return err
 	}
-	if !f.origin.known() && (t.header == csvShardHeader || t.head.known()) {
+	if !f.origin.known() && (t.header == t.format.csvHeader(true) || t.head.known()) {
 		f.err = code.BadConfig.Errorf("out: %s is the file of a shard; give the --shard that it was begun with, or choose a new file", f.file.Name())
 	}
 	field, _, whole := bytes.Cut(t.tail, []byte(","))

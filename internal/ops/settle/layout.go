@@ -13,14 +13,31 @@ import (
 	"tidewater.example/sealed/internal/crypto/digest"
 )
 
-// The columns from seller to end are filled for energy trades only.
-const csvColumns = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data"
-
-// The header of a shard's CSV has two more columns, unless a build that wrote no Origin began it.
+// In CSV the columns from seller to end are filled for energy trades only. A deal has columns of its own,
+// because a program may sum the others line by line, and a deal counts once for all its lines.
 const (
-	csvHeader      = csvColumns + ",count,checksum\n"
-	csvShardHeader = csvColumns + ",shard,ledger,count,checksum\n"
+	tradeColumns = "position,id,time,author,to,kind,seller,buyer,price_millionths_per_kwh,amount_wh,start,end,refusal,data"
+	dealColumns  = ",deal,deal_seller,deal_buyer,deal_price_millionths_per_kwh,deal_amount_wh,deal_start,deal_end,ends_deal"
 )
+
+// shortCSV is the format of a file that was begun before deals had columns. Its lines must stay alike, so it goes on without them.
+const shortCSV Format = "csv without the columns of deals"
+
+// columns returns those that are of the trade, and not of the file.
+func (f Format) columns() string {
+	if f == shortCSV {
+		return tradeColumns
+	}
+	return tradeColumns + dealColumns
+}
+
+// csvHeader has two more columns in the file of a shard, unless a build that wrote no Origin began that.
+func (f Format) csvHeader(ofShard bool) string {
+	if ofShard {
+		return f.columns() + ",shard,ledger,count,checksum\n"
+	}
+	return f.columns() + ",count,checksum\n"
+}
 
 // An Origin is what each line of a shard says of its file. The shards of one ledger have no trade in common,
 // so nothing else shows that they belong together. It is zero in the lines of a whole settlement.
@@ -32,18 +49,15 @@ type Origin struct {
 func (o Origin) known() bool { return o.Shard != client.Shard{} }
 
 func (f Format) header(o Origin) string {
-	switch {
-	case f != CSV:
+	if f == JSON {
 		return ""
-	case o.known():
-		return csvShardHeader
 	}
-	return csvHeader
+	return f.csvHeader(o.known())
 }
 
 // begins reports whether text could be the start of a file.
 func (f Format) begins(text []byte) bool {
-	start := csvColumns
+	start := tradeColumns
 	if f == JSON {
 		start = `{"position":`
 	}
@@ -97,7 +111,7 @@ func (f Format) parse(line []byte, start int64) (m mark, ok bool) {
 	}
 	fields, count := cutLast(line[:split])
 	var badPosition, badCount, badOrigin error
-	if rest, ledger := cutLast(fields); bytes.HasPrefix(ledger, []byte(`"ledger":`)) || f == CSV && bytes.Count(fields, []byte(",")) > strings.Count(csvColumns, ",") {
+	if rest, ledger := cutLast(fields); bytes.HasPrefix(ledger, []byte(`"ledger":`)) || f != JSON && bytes.Count(fields, []byte(",")) > strings.Count(f.columns(), ",") {
 		var shard []byte
 		fields, shard = cutLast(rest)
 		badOrigin = errors.Join(m.Shard.UnmarshalText(f.valueOf(shard)), m.Ledger.UnmarshalText(f.valueOf(ledger)))
@@ -128,7 +142,7 @@ func cutLast(fields []byte) (before, last []byte) {
 
 // valueOf returns a field without the name and the quotes that it has in JSON.
 func (f Format) valueOf(field []byte) []byte {
-	if f == CSV {
+	if f != JSON {
 		return field
 	}
 	return bytes.Trim(field[bytes.IndexByte(field, ':')+1:], `"`)

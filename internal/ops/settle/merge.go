@@ -35,9 +35,39 @@ func (f *File) Merge(ctx context.Context, paths []string) (next uint64, _ error)
 	if err := f.checkLedgers(inputs); err != nil {
 		return next, err
 	}
+	if err := f.matchColumns(inputs); err != nil {
+		return next, err
+	}
 	out := bufio.NewWriterSize(f.out, bufferBytes)
 	next, err := f.interleave(ctx, out, inputs, next)
 	return next, errors.Join(err, out.Flush())
+}
+
+// matchColumns fails unless f and the inputs have the same columns. A file that has no trade yet takes those of the inputs.
+func (f *File) matchColumns(inputs []*input) error {
+	inputs = slices.DeleteFunc(slices.Clone(inputs), func(in *input) bool { return in.header == "" })
+	if len(inputs) == 0 {
+		return nil
+	}
+	format, model := inputs[0].format, inputs[0].file.Name()
+	if f.count > 0 {
+		format, model = f.format, f.file.Name()
+	}
+	for _, in := range inputs {
+		if in.format != format {
+			return code.BadConfig.Errorf("only one of %s and %s has the columns of deals, since an earlier build began the other; "+
+				"settle that one again into a new file", model, in.file.Name())
+		}
+	}
+	if format == f.format {
+		return nil
+	}
+	f.size = 0
+	err := f.file.Truncate(0)
+	if err == nil {
+		f.Writer, err = NewWriter(f.out, format, f.origin)
+	}
+	return err
 }
 
 func (f *File) interleave(ctx context.Context, out *bufio.Writer, inputs []*input, next uint64) (uint64, error) {

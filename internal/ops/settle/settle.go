@@ -33,7 +33,7 @@ type Writer struct {
 
 // NewWriter starts a new output.
 func NewWriter(out io.Writer, format Format, origin Origin) (w *Writer, err error) {
-	if format == CSV {
+	if format != JSON {
 		_, err = io.WriteString(out, format.header(origin))
 	}
 	return &Writer{out: out, format: format, origin: origin}, err
@@ -68,5 +68,18 @@ func (f Format) fields(r *deal.Record) ([]byte, error) {
 	// No field holds a comma or a line break, and only cell puts a quote in one.
 	line := fmt.Appendf(nil, "%d,%v,%s,%s,%s,%s,%s,", r.Position, r.ID, r.Time.Format(time.RFC3339Nano),
 		strings.Join(parties, ","), r.Kind, strings.Join(terms, ","), r.Refusal)
-	return base64.StdEncoding.AppendEncode(line, r.Data), nil
+	line = base64.StdEncoding.AppendEncode(line, r.Data)
+	if f == shortCSV {
+		return line, nil
+	}
+	return appendDeal(line, r.Deal), nil
+}
+
+// appendDeal appends the dealColumns of a line.
+func appendDeal(line []byte, d *deal.Details) []byte {
+	if d == nil {
+		return append(line, strings.Repeat(",", strings.Count(dealColumns, ","))...)
+	}
+	return fmt.Appendf(line, ",%v,%s,%s,%d,%d,%s,%s,%t", d.ID, cell(d.Seller), cell(d.Buyer), d.Price, d.AmountWh,
+		d.Start.Format(time.RFC3339), d.End.Format(time.RFC3339), d.Ends)
 }

@@ -36,16 +36,24 @@ func newText(file *os.File, format Format) (*text, error) {
 		return nil, err
 	}
 	t := &text{file: file, format: format, size: info.Size(), lines: bufio.NewReaderSize(nil, bufferBytes)}
-	start, err := t.read(0, int64(len(csvShardHeader)))
+	start, err := t.read(0, int64(len(CSV.csvHeader(true))))
 	if err != nil {
 		return nil, err
 	}
-	sound := format == JSON && format.begins(start)
-	for _, header := range []string{csvHeader, csvShardHeader} {
-		if format == CSV && bytes.HasPrefix(start, []byte(header)) {
-			t.header = header
+	if format == JSON {
+		if !format.begins(start) {
+			return nil, t.damaged(0)
 		}
-		sound = sound || format == CSV && (t.header != "" || bytes.HasPrefix([]byte(header), start))
+		return t, nil
+	}
+	sound := false
+	for _, layout := range []Format{CSV, shortCSV} {
+		for _, header := range []string{layout.csvHeader(false), layout.csvHeader(true)} {
+			if bytes.HasPrefix(start, []byte(header)) {
+				t.format, t.header = layout, header
+			}
+			sound = sound || t.header != "" || bytes.HasPrefix([]byte(header), start)
+		}
 	}
 	if !sound {
 		return nil, t.damaged(0)
