@@ -97,7 +97,7 @@ func TestCorrectionsWithALaterWriteOffAreIncomplete(t *testing.T) {
 	contact, _ := g.runOffice()
 	o, p := office.New(g.member(settlementSeed), contact), someDay
 	for accounted, want := range map[uint64]error{1: client.ErrWrittenOff, 2: nil} {
-		p.AsOf, p.AccountedFor = 1, accounted
+		p.AsOf, p.AccountedFor, p.AccountedThrough = 1, accounted, 2
 		summary, err := o.Review(within(t, ample), p, nil)
 		if !errors.Is(err, want) || summary.LostSince != 1 {
 			t.Errorf("with %d accounted for, the corrections end with %+v and %v", accounted, summary, err)
@@ -125,7 +125,7 @@ func TestATradeThatReturnsChangesNoClosedPeriodInSilence(t *testing.T) {
 		{0, true, office.Summary{AsOf: 1, Recovered: 1}, nil},
 		{0, false, office.Summary{AsOf: 1, Recovered: 1}, client.ErrWrittenOff},
 	} {
-		p.AsOf, p.AccountedFor, p.ClosedWhole = 1, c.accounted, c.whole
+		p.AsOf, p.AccountedFor, p.AccountedThrough, p.ClosedWhole = 1, c.accounted, c.accounted, c.whole
 		summary, err := o.Statement(ctx, p, nil)
 		if corrections := o.Corrections(ctx, p, nil); err != nil || *summary != c.summary || !errors.Is(corrections, c.corrections) {
 			t.Errorf("for %+v, the statement ends with %+v and %v, and the corrections with %v", c, summary, err, corrections)
@@ -167,7 +167,7 @@ func TestARestoredOfficeGivesNoCorrectionsForATradeThatWasBilled(t *testing.T) {
 		whole     bool
 		want      error
 	}{{0, true, client.ErrWrittenOff}, {0, false, client.ErrWrittenOff}, {1, false, nil}} {
-		p.AsOf, p.AccountedFor, p.ClosedWhole = 1, c.accounted, c.whole
+		p.AsOf, p.AccountedFor, p.AccountedThrough, p.ClosedWhole = 1, c.accounted, c.accounted, c.whole
 		if summary, err := o.Review(ctx, p, nil); !errors.Is(err, c.want) || summary.Returned != 1 {
 			t.Errorf("for %+v, the corrections end with %+v and %v", c, summary, err)
 		}
@@ -203,26 +203,24 @@ func TestAnOldCountOfLostTradesHidesNoNewWriteOff(t *testing.T) {
 // As above, but the office has been filled again, so it has trade 1 and no record that it ever lacked it.
 func TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 689, `an old count passes`, func(t *testing.T) {
-		g := newMarket(t)
-		g.Trade(1, 100)
-		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
-		ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
-		refilled, err := books.Open(ctx, path, g.Genesis.ID())
-		g.must(err)
-		g.must(refilled.Follow(ctx, endingNow{m}), refilled.Close())
-		g.Trade(1, 100)
-		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 2, Last: 3}}})
-		g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
-		contact, _ := g.runOfficeOn(path)
-		p := someDay
-		p.AccountedFor = 1
-		if summary, err := office.New(m, contact).Statement(ctx, p, nil); err == nil && summary.LastLost == 2 {
-			t.Error("an old count passes for a later write-off")
-		} else if !errors.Is(err, client.ErrWrittenOff) {
-			t.Errorf("the statement ends with %+v and %v", summary, err)
-		}
-	})
+	g := newMarket(t)
+	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
+	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
+	refilled, err := books.Open(ctx, path, g.Genesis.ID())
+	g.must(err)
+	g.must(refilled.Follow(ctx, endingNow{m}), refilled.Close())
+	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 2, Last: 3}}})
+	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+	contact, _ := g.runOfficeOn(path)
+	p := someDay
+	p.AccountedFor = 1
+	if summary, err := office.New(m, contact).Statement(ctx, p, nil); err == nil && summary.LastLost == 2 {
+		t.Error("an old count passes for a later write-off")
+	} else if !errors.Is(err, client.ErrWrittenOff) {
+		t.Errorf("the statement ends with %+v and %v", summary, err)
+	}
 }
 
 // endingNow is a ledger that ends.

@@ -119,7 +119,7 @@ func TestAStatementWithAWrittenOffTradeIsIncomplete(t *testing.T) {
 		if !errors.Is(err, want) || summary.Lost != 1 {
 			t.Errorf("with %d accounted for, the statement ends with %+v and %v", p.AccountedFor, summary, err)
 		}
-		p.AccountedFor++
+		p.AccountedFor, p.AccountedThrough = 1, summary.LastLost
 	}
 }
 

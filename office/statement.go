@@ -29,8 +29,8 @@ type Period struct {
 	Member string `json:"member,omitempty"`
 	// AccountedFor is how many written-off trades the caller has settled by other means. To repeat a statement, repeat this with its AsOf.
 	AccountedFor uint64 `json:"-"`
-	// AccountedThrough is the position of the last of those, or any later one. It is needed only once a trade has been
-	// recovered, since a count from before that would cover as many later write-offs.
+	// AccountedThrough is the position of the last of those, or any later one. It is needed whenever AccountedFor is over zero.
+	// Trades can be recovered, and a count from before that would cover as many later write-offs.
 	AccountedThrough uint64 `json:"-"`
 	// ClosedWhole says that AccountedFor was zero when the period was closed. Only Corrections may ask for that.
 	ClosedWhole bool `json:"-"`
@@ -141,7 +141,8 @@ func (s *Summary) unlessRestored() string {
 	if s.Returned == 0 {
 		return ""
 	}
-	return ". If the period was closed with fewer, do not raise --lost: the office was restored from an older backup, so start it on a later one, or on an empty database if none were lost"
+	return fmt.Sprintf(". This office counts %d as written off when the period was closed. If you closed it with fewer, do not raise --lost to match: "+
+		"the office was restored from an older backup, so start it on a later one, or on an empty database if none were lost", s.Lost)
 }
 
 // checkAccounted fails if the caller has accounted for trades that count. An office that was filled again does not know when they returned.
@@ -155,11 +156,10 @@ func (s *Summary) checkAccounted(p Period, lost uint64) error {
 
 // checkThrough fails if the caller's count may be of other trades than those that are written off, up to the last.
 func (s *Summary) checkThrough(p Period, last uint64) error {
-	countIsClear := p.AccountedThrough == 0 && (s.FirstRecovered == 0 || s.FirstRecovered > last)
-	if countIsClear || p.AccountedThrough >= last {
+	if p.AccountedThrough >= last {
 		return nil
 	}
-	return client.ErrWrittenOff.Errorf("your count may be older than the write-off of trade %d; account for all that `sealed settle` lists as written off, and say so (--lost-through %d)", last, last)
+	return client.ErrWrittenOff.Errorf("a count alone may be older than the write-off of trade %d; account for all that `sealed settle` lists as written off, and say so (--lost-through %d)", last, last)
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
@@ -181,13 +181,14 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 	switch {
 	case err != nil:
 	case summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor:
-		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists", summary.LostSince, summary.AsOf)
+		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists%s",
+			summary.LostSince, summary.AsOf, summary.unlessRestored())
 	case summary.Lost > p.AccountedFor:
 		err = client.ErrWrittenOff.Errorf("these corrections are to a period that lacked %d written-off trades; give the number that you closed it with (--lost)%s", summary.Lost, summary.unlessRestored())
 	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
 		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
 	default:
-		err = cmp.Or(summary.checkAccounted(p, summary.Lost+summary.LostSince), summary.checkThrough(p, summary.LastLostSince))
+		err = cmp.Or(summary.checkAccounted(p, summary.Lost+summary.LostSince), summary.checkThrough(p, max(summary.LastLost, summary.LastLostSince)))
 	}
 	return summary, err
 }

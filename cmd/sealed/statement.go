@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 	_ "time/tzdata" // for machines that have no zone files
@@ -23,7 +24,7 @@ type statementCommand struct {
 	Interval time.Duration `placeholder:"15m" help:"Print a line for each such interval."`
 	Member   string        `placeholder:"NAME" help:"Keep to one member. A member needs no grant to name itself."`
 	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
-	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails."`
+	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails. A number over 0 needs --lost-through."`
 
 	LostThrough uint64 `placeholder:"POSITION" help:"The last trade that --lost counts. If a later one is written off, the statement fails."`
 
@@ -81,7 +82,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	return c.withOffice(func(o *office.Client) error {
 		summary, err := print(ctx, o, p)
 		if summary != nil {
-			c.report(summary, p.AccountedFor)
+			c.report(os.Stderr, summary, p.AccountedFor)
 		}
 		return err
 	})
@@ -104,19 +105,21 @@ func (c *statementCommand) printCorrections(ctx context.Context, o *office.Clien
 	return summary, out.close(err)
 }
 
-func (c *statementCommand) report(s *office.Summary, accountedFor uint64) {
+func (c *statementCommand) report(to io.Writer, s *office.Summary, accountedFor uint64) {
 	say := func(when bool, format string, args ...any) {
 		if when {
-			fmt.Fprintf(os.Stderr, format+"\n", args...)
+			fmt.Fprintf(to, format+"\n", args...)
 		}
 	}
 	totals, lost := !c.Corrections, s.Lost+s.LostSince
 	say(totals, "As of position %d. Trades refused up to there: %d.", s.AsOf, s.Refused)
 	say(totals && s.Corrections > 0, "Corrections since then: %d. --corrections lists them.", s.Corrections)
 	say(s.OneSidedSince > 0, "Energy trades for this period since position %d: %d. They are no deals, and change the one_sided columns of a statement without --as-of.", s.AsOf, s.OneSidedSince)
-	say(totals && s.Lost > 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
-	say(totals && s.LastLost > c.LostThrough, "With --lost-through %d, that number stands for no later trade.", s.LastLost)
-	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, --corrections takes --lost %d.", s.AsOf, s.LostSince, lost)
+	// A restored office is wrong about what was lost when a period was closed, so no advice repeats that number.
+	say(totals && s.Lost > 0 && s.Returned == 0, "Trades written off: %d. Account for them from their parties' copies, and give that number to --lost.", s.Lost)
+	say(totals && s.Returned > 0, "Trades written off: %d, by this office's record of position %d. Give --lost the number with which you closed the period.", s.Lost, s.AsOf)
+	say(totals && s.LastLost > c.LostThrough, "The last of them is at position %d, which goes to --lost-through.", s.LastLost)
+	say(s.LostSince > 0, "Trades written off since position %d: %d. Any of them may correct this period. Once you have accounted for them, add them to the --lost with which you closed the period, and give --lost-through %d.", s.AsOf, s.LostSince, s.LastLostSince)
 	say(s.Unmatched > 0, "Deals of any period that this office lacks, and that were cancelled or voided since position %d: %d. If you billed one by hand, take it back; `sealed settle --from %d` has their terms.", s.AsOf, s.Unmatched, s.FirstUnmatched)
 	say(s.Returned > 0, "Trades that were written off at position %d, and have been recovered since: %d. They count in --corrections, so take back what you billed for them by hand.", s.AsOf, s.Returned)
 	say(s.Spared > 0, "Trades up to position %d that are written off, and that this office has all the same: %d. They count in the statement, and are no corrections.", s.AsOf, s.Spared)
