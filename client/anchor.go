@@ -2,9 +2,9 @@ package client
 
 import (
 	"errors"
-	"os"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -17,7 +17,7 @@ type Anchor struct {
 
 // LoadAnchor reads and checks a file that `sealed anchor` wrote.
 func LoadAnchor(path string, g *Genesis) (*Anchor, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadBytes(path, text.MaxDocument)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("anchor: %v; give the path of a file from `sealed anchor`", err)
 	}

@@ -11,12 +11,15 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /sealed ./cmd/sealed
+RUN mkdir /empty
 
 # Links are pinned to keys on the ledger. The certificates are for an archive's bucket and the office's
 # database. For a private authority, mount its certificate and name it in SSL_CERT_FILE.
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /sealed /sealed
+# `sealed audit` keeps its scratch files in /tmp.
+COPY --from=build --chmod=1777 /empty /tmp
 USER 65532
 EXPOSE 7400 7420
 ENTRYPOINT ["/sealed"]

@@ -1,4 +1,5 @@
 # Prometheus rules. Scrape each monitor port under the job name "sealed", at least once a minute.
+# Give each further ledger a job whose name begins so, such as "sealed-trial".
 # A window over a counter spans three such scrapes or more, or it could be empty.
 # Each runbook annotation names a section of docs/runbook.md.
 # `make test-alerts` runs the cases in alerts_test.yml.
@@ -7,13 +8,13 @@ groups:
   - name: sealed-node
     rules:
       - alert: SealedDown
-        expr: up{job="sealed"} == 0
+        expr: up{job=~"sealed.*"} == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer. Its last log line says why it stopped.", runbook: Full disk}
       - alert: SealedRestarting
         # The service manager starts a process again too quickly for SealedDown.
-        expr: changes(process_start_time_seconds{job="sealed"}[1h]) >= 3
+        expr: changes(process_start_time_seconds{job=~"sealed.*"}[1h]) >= 3
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} keeps exiting. Its log says why, before each `starting`.", runbook: Full disk}
       - alert: SealedNodeUnlisted
@@ -23,11 +24,11 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has been replaced, or is not at its listed address.", runbook: Unlisted node}
       - alert: SealedBuildTooOld
         # Version 3 binds no gateway.
-        expr: sealed_protocol_supported < scalar(max(sealed_node_protocol_allowed)) unless (sealed_protocol_supported == 2 and sealed_gateway_ready and on () max(sealed_node_protocol_allowed) == 3)
+        expr: sealed_protocol_supported < on (job) group_left max by (job) (sealed_node_protocol_allowed) unless (sealed_protocol_supported == 2 and sealed_gateway_ready and on (job) max by (job) (sealed_node_protocol_allowed) == 3)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} lacks a version of the protocol that the authority has allowed, and stops when that comes in.", runbook: Upgrade}
       - alert: SealedNodeBehind
-        expr: sealed_node_caught_up == 0 or sealed_node_stocked == 0 or sealed_node_height < scalar(max(sealed_node_height)) - 500
+        expr: sealed_node_caught_up == 0 or sealed_node_stocked == 0 or sealed_node_height < on (job) group_left max by (job) (sealed_node_height) - 500
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has not caught up.", runbook: Lost disk}
@@ -48,7 +49,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has seen no new committee for three rounds.", runbook: Stalled handover}
       - alert: SealedTimeoutsGrown
         # The level is above 0 while most turns take over 0.21 s, and falls within a lap of quick ones.
-        expr: avg_over_time((quantile(0.5, sealed_node_ordering_timeout_level and sealed_node_voting == 1) > bool 0)[15m:15s]) > 0.25
+        expr: avg_over_time((quantile by (job) (0.5, sealed_node_ordering_timeout_level and sealed_node_voting == 1) > bool 0)[15m:15s]) > 0.25
         labels: {severity: ticket}
         annotations: {summary: "Most proposers are slow or miss their turns, so the timeouts of ordering have grown.", runbook: Grown timeouts}
       - alert: SealedWaiting
@@ -70,7 +71,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The ledger lists a key for {{ $labels.instance }} that it does not have.", runbook: Locked out}
       - alert: SealedNodesOverdue
-        expr: min(sealed_node_overdue_nodes and sealed_node_caught_up == 1) > 0
+        expr: min by (job) (sealed_node_overdue_nodes and sealed_node_caught_up == 1) > 0
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} nodes have not rekeyed for two rounds.", runbook: Overdue node}
@@ -114,9 +115,14 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "An archive of {{ $labels.instance }} lacks volumes that the node has dropped.", runbook: Archive}
+      - alert: SealedArchiveUnreadable
+        expr: sealed_archive_unreadable_volumes > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "An archive of {{ $labels.instance }} lists dropped volumes, and fails to read them.", runbook: Archive}
       - alert: SealedVolumeAtRisk
         # Fewer than this might not rebuild a trade, beside as many faulty seats as the ledger allows.
-        expr: sealed_archive_fewest_seats < 2 * sealed_archive_seats_needed - 1 and on (instance) sealed_node_dealer == 1
+        expr: sealed_archive_fewest_seats < 2 * sealed_archive_seats_needed - 1
         labels: {severity: page}
         annotations: {summary: "Only {{ $value }} seats could show their part of an old volume.", runbook: Archive}
       - alert: SealedBatchStuck
@@ -183,3 +189,12 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Seat {{ $labels.seat }} does not keep up.", runbook: Slow saving}
+
+  - name: sealed-office
+    rules:
+      - alert: SealedOfficeBehind
+        # The office lacks a trade that the ledger had ten minutes ago.
+        expr: sealed_office_position < sealed_office_ledger_position offset 10m
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has fallen behind the ledger, and gives no statement or inbox. Its log says why.", runbook: Office}

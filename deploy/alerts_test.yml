@@ -416,7 +416,7 @@ tests:
         eval_time: 130m
         exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="lying"}', value: 1}, {labels: '{instance="slow"}', value: 1}]
 
-  # A file that is made again at once wakes nobody, and nor does a standby's old sample.
+  # A file that is made again at once wakes nobody. A standby goes on counting the seats of a volume that is at risk.
   - interval: 1m
     input_series:
       - {series: 'sealed_archive_lost_volumes{instance="emptied"}', values: 0 90x9}
@@ -436,4 +436,41 @@ tests:
         exp_samples: [{labels: '{instance="emptied"}', value: 1}]
       - expr: count by (instance) (ALERTS{alertname="SealedVolumeAtRisk", alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{labels: '{instance="emptied"}', value: 1}]
+        exp_samples: [{labels: '{instance="emptied"}', value: 1}, {labels: '{instance="standby"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_archive_unreadable_volumes{instance="frozen"}', values: 0 90x9}
+      - {series: 'sealed_archive_unreadable_volumes{instance="thawed"}', values: 0 90 90 0x7}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedArchiveUnreadable", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="frozen"}', value: 1}]
+
+  # An office that is a little behind a busy ledger wakes nobody, and nor does one on an idle ledger.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_office_position{instance="stuck"}', values: 2x30}
+      - {series: 'sealed_office_ledger_position{instance="stuck"}', values: 6x30}
+      - {series: 'sealed_office_position{instance="busy"}', values: 0+1000x30}
+      - {series: 'sealed_office_ledger_position{instance="busy"}', values: 500+1000x30}
+      - {series: 'sealed_office_position{instance="idle"}', values: 6x30}
+      - {series: 'sealed_office_ledger_position{instance="idle"}', values: 6x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedOfficeBehind", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}]
+
+  # A second ledger neither silences the first one's alerts nor raises any.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_overdue_nodes{job="sealed",instance="a"}', values: 3x40}
+      - {series: 'sealed_node_caught_up{job="sealed",instance="a"}', values: 1x40}
+      - {series: 'sealed_node_height{job="sealed",instance="a"}', values: 90000x40}
+      - {series: 'sealed_node_overdue_nodes{job="sealed-trial",instance="b"}', values: 0x40}
+      - {series: 'sealed_node_caught_up{job="sealed-trial",instance="b"}', values: 1x40}
+      - {series: 'sealed_node_height{job="sealed-trial",instance="b"}', values: 7x40}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="SealedNodesOverdue",job="sealed"}', value: 1}]

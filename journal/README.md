@@ -85,6 +85,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [derived-ids](derived-ids.md) | Why an outbox derives a trade's ID from its order. |
 | [undated-ids](undated-ids.md) | What those IDs cost a dealer as history grows. |
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
+| [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |
+| [retired-tests](retired-tests.md) | The tests that the journal cites and that are gone, with their heirs. |
 | [closed-periods](closed-periods.md) | How a closed month is repeated when lost trades return. |
 | [urgent-renewals](urgent-renewals.md) | Which renewals need not wait, and why members never see version 3. |
 | [a-dealer-that-returns](a-dealer-that-returns.md) | Why a wiped dealer must still abstain. |

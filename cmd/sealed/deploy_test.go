@@ -30,15 +30,16 @@ func TestExampleConfigsLoad(t *testing.T) {
 }
 
 // TestAlertsUseRealMetrics holds the rules and the runbook against what a running
-// node and gateway serve, and that against the list of metrics.
+// node, gateway and office serve, and that against the list of metrics.
 func TestAlertsUseRealMetrics(t *testing.T) {
 	t.Parallel()
-	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1, Archiving: devnet.Archiving{Archive: t.TempDir()}})
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Gateways: 1, Office: true, Archiving: devnet.Archiving{Archive: t.TempDir()}})
 	check(t, err)
 	defer cluster.Close()
 	cluster.Command = []string{"sealed"}
 	check(t, cluster.Up(t.Context()))
 	defer cluster.Down()
+	check(t, cluster.OpenOffice(t.Context()))
 
 	// Some series exist only once they have counted something.
 	member, err := client.Open(cluster.ProfileDir("m0"))
@@ -50,7 +51,7 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	node.Network.Call(t.Context(), node.Addr, remote.Status, []byte("junk"))
 
 	served := ""
-	for _, p := range cluster.Processes {
+	for _, p := range cluster.All() {
 		response, err := http.Get(p.LocalMonitor() + "/metrics")
 		check(t, err)
 		text, err := io.ReadAll(response.Body)

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/genesis"
@@ -63,7 +64,7 @@ func (c *evidenceCommand) checkAnchor(g *genesis.Genesis, sitting *ledger.Proven
 	if c.Anchor == "" || sitting.Epoch == 0 {
 		return nil
 	}
-	data, err := os.ReadFile(c.Anchor)
+	data, err := text.ReadBytes(c.Anchor, text.MaxDocument)
 	if err != nil {
 		return code.BadConfig.Errorf("anchor: %v", err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/ops/setup"
@@ -204,7 +205,7 @@ func (c *genesisDraw) Run() error {
 	}
 	reveals := make([]setup.Reveal, len(c.Reveals))
 	for i, path := range c.Reveals {
-		if err := config.LoadJSON(path, "an operator's reveal", &reveals[i]); err != nil {
+		if err := config.LoadJSON(path, "an operator's reveal", text.MaxDocument, &reveals[i]); err != nil {
 			return err
 		}
 	}

@@ -39,7 +39,7 @@ func startPrometheus(t *testing.T, c *devnet.Cluster) prometheus {
 	check(t, err)
 	t.Cleanup(release)
 	var targets []string
-	for _, p := range c.Processes {
+	for _, p := range c.All() {
 		targets = append(targets, strings.TrimPrefix(p.LocalMonitor(), "http://"))
 	}
 	rules, err := filepath.Abs("../../deploy/alerts.yml")
@@ -127,13 +127,14 @@ func TestPrometheusAnswersEveryQueryOfTheDashboardAndTheRules(t *testing.T) {
 	if !*withPrometheus {
 		t.Skip("make test-alerts runs this")
 	}
-	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Nodes: 5, Gateways: 1, Archiving: devnet.Archiving{Archive: t.TempDir()}})
+	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: 4, Nodes: 5, Gateways: 1, Office: true, Archiving: devnet.Archiving{Archive: t.TempDir()}})
 	check(t, err)
 	defer cluster.Close()
 	cluster.Command = []string{"sealed"}
 	server := startPrometheus(t, cluster)
 	check(t, cluster.Up(t.Context()))
 	defer cluster.Down()
+	check(t, cluster.OpenOffice(t.Context()))
 	member, err := client.Open(cluster.ProfileDir("m0"))
 	check(t, err)
 	defer member.Close()

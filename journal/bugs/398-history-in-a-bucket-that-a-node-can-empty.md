@@ -14,4 +14,4 @@
 
 **Cost.** One refused request an hour from each node.
 
-**What is left.** A key that cannot delete, but can change the bucket's policy or lifecycle, passes. No harmless request shows that.
+**What is left.** A key that cannot delete, but can change the bucket's policy or lifecycle, passes. A rule that is already set is now found ([820](820-a-bucket-that-expires-its-files.md)).

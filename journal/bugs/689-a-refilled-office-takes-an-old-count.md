@@ -1,6 +1,6 @@
 # 689. An office that was filled again takes an old `--lost` for later write-offs
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -10,4 +10,6 @@
 
 **Tried.** The caller reads the write-offs from the ledger, and calls the count unclear if the office has any trade among them before the last lost one. That makes the test below pass. By reading, it also fails a true `--lost` at every office that read part of a span before it was written off, where nothing has returned. That breaks scripts that follow the documents, and there was no time left to have it tested, so it was not kept.
 
-**Test.** `TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain` is expected to fail.
+**Fix.** A count over zero always needs `--lost-through`, at every office. That breaks a script which gave `--lost` alone, with an error that names the position to give. The changelog has the step.
+
+**Test.** `TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain`. Four other tests now give the position beside their counts, and expect what they did before.

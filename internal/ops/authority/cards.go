@@ -55,7 +55,7 @@ func cardFiles(path string) (files []string, err error) {
 
 // loadCardFile reads cards that follow each other, as `cat` joins them, or that stand in a JSON array.
 func loadCardFile(path string) (cards []member.SignedCard, err error) {
-	data, err := text.ReadFile(path)
+	data, err := text.ReadFile(path, text.MaxRoster)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("%v; give the path of a member's card", err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -64,7 +65,7 @@ type Process struct {
 // LoadDescriptor reads a descriptor and verifies it.
 func LoadDescriptor(path string) (*Descriptor, error) {
 	d := new(Descriptor)
-	if err := config.LoadJSON(path, "an operator's descriptor", d); err != nil {
+	if err := config.LoadJSON(path, "an operator's descriptor", text.MaxDocument, d); err != nil {
 		return nil, err
 	}
 	if err := d.Check(); err != nil {

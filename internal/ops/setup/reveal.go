@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -29,7 +30,7 @@ type Reveal struct {
 // LoadTerms reads and checks what Assemble made: a genesis without its reveals.
 func LoadTerms(path string) (*genesis.Genesis, error) {
 	terms := new(genesis.Genesis)
-	if err := config.LoadJSON(path, "the terms from `sealed genesis assemble`", terms); err != nil {
+	if err := config.LoadJSON(path, "the terms from `sealed genesis assemble`", text.MaxDocument, terms); err != nil {
 		return nil, err
 	}
 	if len(terms.Reveals) > 0 {

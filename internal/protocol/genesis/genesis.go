@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/strictjson"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -52,7 +52,7 @@ type Genesis struct {
 
 // Load reads and checks a genesis file.
 func Load(path string) (*Genesis, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadBytes(path, text.MaxDocument)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("genesis: %v; give the path of the ledger's genesis file", err)
 	}

@@ -35,7 +35,7 @@ func ParseAddress(address string) (netip.AddrPort, error) {
 }
 
 func loadToken(path string) (string, error) {
-	content, err := text.ReadFile(path)
+	content, err := text.ReadFile(path, text.MaxSettings)
 	if errors.Is(err, fs.ErrNotExist) {
 		content = []byte(rand.Text())
 		err = plain.Create(path, content)

@@ -17,22 +17,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	_ "github.com/jackc/pgx/v5/stdlib"
 	"golang.org/x/sync/semaphore"
-	_ "modernc.org/sqlite"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/plain"
 )
 
 //go:embed schema.sql
@@ -42,7 +36,6 @@ const schemaVersion = 2
 
 // A dialect is all that differs between the two databases.
 type dialect struct {
-	driver        string
 	types         *strings.Replacer
 	insert        string             // the verb
 	hasSchema     string             // a query
@@ -50,11 +43,11 @@ type dialect struct {
 	among         func(positions []int64) (condition string, argument any)
 	snapshot      *sql.TxOptions // of a transaction that reads the tables of one moment
 	beforeWriting string         // a statement, after which no other transaction writes
+	atOpening     string         // a statement that runs once the tables exist, or nothing
 }
 
 var (
 	postgres = &dialect{
-		driver:    "pgx",
 		insert:    "INSERT",
 		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;"),
 		hasSchema: `SELECT to_regclass('office') IS NOT NULL`,
@@ -66,9 +59,11 @@ var (
 		beforeWriting: `SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
 			SET LOCAL tcp_keepalives_idle = 5; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3;
 			SELECT pg_advisory_xact_lock(hashtext('sealed office'))`,
+		// The one row of office has no key, and a table that is published for logical replication cannot be updated without an identity.
+		atOpening: `DO $$ BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = 'office'::regclass) = 'd' THEN
+			ALTER TABLE office REPLICA IDENTITY FULL; END IF; END $$`,
 	}
 	sqlite = &dialect{
-		driver:    "sqlite",
 		insert:    "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
 		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", ""),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
@@ -119,53 +114,6 @@ func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, err
 	return b, nil
 }
 
-func (b *Books) connect(database string) (err error) {
-	b.dialect = postgres
-	forWriter, forReaders := database, database
-	if !config.IsPostgres(database) {
-		path, err := createPrivate(database)
-		if err != nil {
-			return err
-		}
-		// A power cut may undo the last commits, each of them whole. Those trades are then read again.
-		file := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(60000)"
-		forWriter = file + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)"
-		b.dialect, forReaders = sqlite, file+"&_pragma=query_only(true)"
-	}
-	b.writer, err = sql.Open(b.dialect.driver, forWriter)
-	if err != nil {
-		return err
-	}
-	b.readers, err = sql.Open(b.dialect.driver, forReaders)
-	if err != nil {
-		return errors.Join(err, b.writer.Close())
-	}
-	b.prober, err = sql.Open(b.dialect.driver, forReaders)
-	if err != nil {
-		return errors.Join(err, b.readers.Close(), b.writer.Close())
-	}
-	b.prober.SetMaxOpenConns(2)
-	b.readers.SetMaxIdleConns(2 * scanners)
-	return nil
-}
-
-// createPrivate makes a missing file that only its owner can read, and returns its full path.
-// It leaves a file that exists unopened, since closing it would drop this process's locks on it.
-func createPrivate(path string) (string, error) {
-	path, err := plain.Resolve(path) // or a link to a file that is yet to be made would pass for that file
-	if err != nil {
-		return "", err
-	}
-	f, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		err = f.Close()
-	}
-	if err != nil && !errors.Is(err, os.ErrExist) {
-		return "", err
-	}
-	return path, nil
-}
-
 // openSilence is maxSilence while the books are opened. A migration builds an index in one statement.
 const openSilence = 24 * time.Hour
 
@@ -173,6 +121,11 @@ func (b *Books) resume(ctx context.Context) error {
 	return b.transact(ctx, b.writer, openSilence, func(v *view) error {
 		if err := v.create(b.ledger[:]); err != nil {
 			return err
+		}
+		if v.dialect.atOpening != "" {
+			if err := v.exec(v.dialect.atOpening); err != nil {
+				return err
+			}
 		}
 		var h head
 		err := v.tx.QueryRowContext(v.ctx, `UPDATE office SET version = version RETURNING version, ledger, position`).Scan(&h.version, &h.ledger, &h.position)

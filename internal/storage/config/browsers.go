@@ -56,8 +56,8 @@ func (b *Browsers) load(base string) error {
 
 // ReadCertificate reads the two files, and refuses a certificate that is not valid now.
 func (b *Browsers) ReadCertificate() (*tls.Certificate, error) {
-	chain, unreadChain := text.ReadFile(b.Certificate)
-	key, unreadKey := text.ReadFile(b.Key)
+	chain, unreadChain := text.ReadFile(b.Certificate, text.MaxSettings)
+	key, unreadKey := text.ReadFile(b.Key, text.MaxSettings)
 	pair, err := tls.X509KeyPair(chain, key)
 	if err := cmp.Or(unreadChain, unreadKey, err); err != nil {
 		return nil, fmt.Errorf("certificate, key: %w; name two PEM files that belong together", err)

@@ -7,11 +7,11 @@ package config
 import (
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
@@ -124,7 +124,7 @@ type pathField struct {
 }
 
 func load(path string, settings any, p *Process, own pathField) error {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadBytes(path, text.MaxSettings)
 	if err != nil {
 		return code.BadConfig.Errorf("%v; give the path of a config file", err)
 	}

@@ -2,15 +2,15 @@ package config
 
 import (
 	"encoding/json"
-	"os"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/strictjson"
+	"tidewater.example/sealed/internal/base/text"
 )
 
 // LoadJSON reads a document that people pass around. What names its kind, for errors.
-func LoadJSON(path, what string, document any) error {
-	data, err := os.ReadFile(path)
+func LoadJSON(path, what string, limit int64, document any) error {
+	data, err := text.ReadBytes(path, limit)
 	if err != nil {
 		return code.BadConfig.Errorf("%v; give the path of %s", err, what)
 	}

@@ -37,7 +37,7 @@ func (kind SeedKind) Line(seed [32]byte) []byte {
 // LoadSeed reads a key file. It returns the seed and the text before the secret line.
 // It refuses a file that others can read, and its errors never quote the file.
 func LoadSeed(path string, kind SeedKind) (seed [32]byte, heading []byte, err error) {
-	content, err := text.ReadFile(path)
+	content, err := text.ReadFile(path, text.MaxSettings)
 	if err != nil {
 		return seed, nil, code.BadConfig.Errorf("key: %v; check the path, or restore the file from its backup", err)
 	}

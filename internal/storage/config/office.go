@@ -3,10 +3,10 @@ package config
 import (
 	"cmp"
 	"errors"
-	"os"
 	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 )
 
 // Office is the file of a settlement office.
@@ -24,7 +24,7 @@ func IsPostgres(database string) bool {
 
 // LoadOffice reads and checks an office's file.
 func LoadOffice(path string) (*Office, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadBytes(path, text.MaxSettings)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("%v; give the path of the office's TOML file", err)
 	}

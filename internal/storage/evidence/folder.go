@@ -56,8 +56,14 @@ func (f *Folder) Len() int {
 	return n
 }
 
+// maxProof is far over the size of any proof.
+const maxProof = 1 << 20
+
 // Read returns the proof in a file, which the caller has yet to verify.
 func Read(fsys disk.FS, path string) (*DoubleVote, error) {
+	if info, err := fsys.Stat(path); err == nil && (info.Size() > maxProof || !info.Mode().IsRegular()) {
+		return nil, code.TooLarge.Errorf("%s is not a plain file of at most %d bytes, as a proof of a double vote is", path, maxProof)
+	}
 	data, err := disk.Read(fsys, path)
 	if err != nil {
 		return nil, fmt.Errorf("reading a proof: %w", err)

@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/strictjson"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
@@ -86,7 +86,7 @@ type rosterFile struct {
 
 // LoadRoster reads a roster and verifies it.
 func LoadRoster(path string, g *genesis.Genesis) (*Roster, error) {
-	data, err := os.ReadFile(path)
+	data, err := text.ReadBytes(path, text.MaxRoster)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("roster: %v; give the path of the roster that the authority signed", err)
 	}

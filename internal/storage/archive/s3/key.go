@@ -45,7 +45,7 @@ func (f keyFile) RetrieveWithCredContext(*credentials.CredContext) (credentials.
 }
 
 func (f keyFile) Retrieve() (key credentials.Value, _ error) {
-	data, err := text.ReadFile(f.path)
+	data, err := text.ReadFile(f.path, text.MaxSettings)
 	if err != nil {
 		return key, err
 	}

@@ -1,0 +1,13 @@
+# 828. Ordinary set-ups of its database stopped the office
+
+**Status: fixed.**
+
+**Found by.** An independent reviewer, a model, on real processes.
+
+**How it showed.** Among the image's files, SQLite failed with an I/O error after some 1,300 trades. On PostgreSQL the office exited after a publication of all tables, and did not start behind PgBouncer.
+
+**Cause.** SQLite had no folder for temporary files. The table `office` had no replica identity. The driver kept named statements in its sessions.
+
+**Fix.** SQLite keeps temporary tables in memory, and the image has a `/tmp` for `audit`. The office sets that identity when it opens a database, and names no statement.
+
+**Tests.** `TestSQLiteNeedsNoFolderForTemporaryFiles`, `TestTheOfficeWritesToTablesThatArePublishedForReplication`, `TestTheOfficeLeavesNoStatementInASession`.
