@@ -39,7 +39,6 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	cluster.Command = []string{"sealed"}
 	check(t, cluster.Up(t.Context()))
 	defer cluster.Down()
-	check(t, cluster.OpenOffice(t.Context()))
 
 	// Some series exist only once they have counted something.
 	member, err := client.Open(cluster.ProfileDir("m0"))

@@ -134,7 +134,6 @@ func TestPrometheusAnswersEveryQueryOfTheDashboardAndTheRules(t *testing.T) {
 	server := startPrometheus(t, cluster)
 	check(t, cluster.Up(t.Context()))
 	defer cluster.Down()
-	check(t, cluster.OpenOffice(t.Context()))
 	member, err := client.Open(cluster.ProfileDir("m0"))
 	check(t, err)
 	defer member.Close()
