@@ -3,6 +3,7 @@ package books
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"fmt"
 	"maps"
 	"math"
@@ -253,7 +254,7 @@ func (v *view) insertMany(table, clause string, count int, appendRow func(args [
 		if count-done < size {
 			continue
 		}
-		statement, err := v.tx.PrepareContext(v.ctx, v.dialect.insertion(table, size, columns)+clause)
+		insert, err := v.prepare(v.dialect.insertion(table, size, columns) + clause)
 		if err != nil {
 			return 0, err
 		}
@@ -262,7 +263,7 @@ func (v *view) insertMany(table, clause string, count int, appendRow func(args [
 			for i := range size {
 				args = appendRow(args, done+i)
 			}
-			result, err := statement.ExecContext(v.ctx, args...)
+			result, err := insert(args)
 			if err != nil {
 				return 0, err
 			}
@@ -272,6 +273,15 @@ func (v *view) insertMany(table, clause string, count int, appendRow func(args [
 		}
 	}
 	return added, nil
+}
+
+// prepare returns a function that runs a statement. PostgreSQL would keep a prepared one in the session, which a pooler hands on.
+func (v *view) prepare(text string) (run func(args []any) (sql.Result, error), _ error) {
+	if v.dialect == postgres {
+		return func(args []any) (sql.Result, error) { return v.tx.ExecContext(v.ctx, text, args...) }, nil
+	}
+	statement, err := v.tx.PrepareContext(v.ctx, text)
+	return func(args []any) (sql.Result, error) { return statement.ExecContext(v.ctx, args...) }, err
 }
 
 func (d *dialect) insertion(table string, rows, columns int) string {

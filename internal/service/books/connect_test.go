@@ -3,6 +3,7 @@ package books_test
 import (
 	"testing"
 
+	"tidewater.example/sealed/internal/base/testkit/pgtest"
 	"tidewater.example/sealed/internal/service/books/markettest"
 )
 
@@ -18,14 +19,15 @@ func TestTheOfficeWritesToTablesThatArePublishedForReplication(t *testing.T) {
 	}
 }
 
-// A pooler gives each transaction another session.
-func TestTheOfficeLeavesNoStatementInASession(t *testing.T) {
+func TestTheOfficeWorksBehindAPoolerOfTransactions(t *testing.T) {
 	t.Parallel()
-	m := markettest.New(t, names...)
-	b := open(t, markettest.Databases["PostgreSQL"](t), m, medley(m, 10)...)
-	if named, err := b.Count("pg_prepared_statements"); named > 0 || err != nil {
-		t.Errorf("a session has %d named statements: %v", named, err)
+	m, pooled, direct := markettest.New(t, names...), pgtest.StartPooled(t), pgtest.Start(t)
+	trades := medley(m, 300)
+	for _, count := range []int{5, 10, 15, 20, 25, 30, len(trades)} { // equal statements, and then a COPY
+		open(t, pooled, m, trades[:count]...)
 	}
+	open(t, direct, m, trades...)
+	markettest.SameTables(t, pooled+"&default_query_exec_mode=exec", direct+"&default_query_exec_mode=exec")
 }
 
 func TestSQLiteNeedsNoFolderForTemporaryFiles(t *testing.T) {

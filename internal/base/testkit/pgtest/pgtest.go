@@ -2,6 +2,7 @@
 package pgtest
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
@@ -24,9 +25,8 @@ func Start(t testing.TB) string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	as := new(syscall.SysProcAttr)
-	if os.Getuid() == 0 {
-		as.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
+	as := unprivileged()
+	if as.Credential != nil {
 		if err := os.Chown(dir, nobody, nobody); err != nil {
 			t.Fatal(err)
 		}
@@ -57,18 +57,67 @@ func Start(t testing.TB) string {
 	return "postgres://office@/postgres?host=" + url.QueryEscape(dir)
 }
 
+// StartPooled is Start with PgBouncer in front, which gives each transaction another of the server's sessions.
+func StartPooled(t testing.TB) string {
+	t.Helper()
+	direct, err := url.Parse(Start(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	program, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		program = "/usr/sbin/pgbouncer"
+	}
+	if _, err := os.Stat(program); err != nil {
+		lacks(t, "PgBouncer", "pgbouncer")
+	}
+	dir := direct.Query().Get("host")
+	settings := fmt.Sprintf("[databases]\npostgres = host=%s user=office\n[pgbouncer]\nlisten_port = 6432\nunix_socket_dir = %[1]s\n"+
+		"auth_type = any\npool_mode = transaction\nserver_round_robin = 1\nmin_pool_size = 3\n", dir)
+	if err := os.WriteFile(filepath.Join(dir, "pooler.ini"), []byte(settings), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	pooler := exec.Command(program, "--quiet", filepath.Join(dir, "pooler.ini"))
+	pooler.SysProcAttr = unprivileged()
+	if err := pooler.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		pooler.Process.Kill()
+		pooler.Wait()
+	})
+	for began := time.Now(); exec.Command(filepath.Join(programs(t), "pg_isready"), "-h", dir, "-p", "6432", "-U", "office", "-d", "postgres").Run() != nil; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("PgBouncer did not start")
+		}
+	}
+	return direct.String() + "&port=6432"
+}
+
+func unprivileged() *syscall.SysProcAttr {
+	as := new(syscall.SysProcAttr)
+	if os.Getuid() == 0 {
+		as.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
+	}
+	return as
+}
+
+// lacks ends a test for want of a program.
+func lacks(t testing.TB, program, debianPackage string) {
+	if os.Getenv("SEALED_POSTGRES") != "" {
+		t.Fatalf("%s is not installed", program)
+	}
+	t.Skipf("%s is not installed; Debian has it in the package %s", program, debianPackage)
+}
+
 // programs returns the folder of the server's programs, which Debian keeps off the path.
 func programs(t testing.TB) string {
 	found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
 	if path, err := exec.LookPath("initdb"); err == nil {
 		found = append(found, path)
 	}
-	switch {
-	case len(found) > 0:
-	case os.Getenv("SEALED_POSTGRES") != "":
-		t.Fatal("PostgreSQL is not installed")
-	default:
-		t.Skip("PostgreSQL is not installed; Debian has it in the package postgresql")
+	if len(found) == 0 {
+		lacks(t, "PostgreSQL", "postgresql")
 	}
 	return filepath.Dir(found[0])
 }
