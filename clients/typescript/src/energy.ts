@@ -1,7 +1,8 @@
 // The typed trade of power that members put in the body of a sealed trade.
 // The Go package energy gives the bytes.
 
-import type { Roster, RosterRef } from "./roster.js";
+import type { Roster } from "./roster.js";
+import type { RosterRef } from "./rosterfile.js";
 import type { Trade } from "./share.js";
 import { type Bytes, bytes, checking, decode, ensure, equal, join, SealedError, u64, utf8, VERSION } from "./wire.js";
 

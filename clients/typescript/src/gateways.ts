@@ -2,7 +2,8 @@
 
 import { Gateway, type Route } from "./gateway.js";
 import type { Genesis, Listing } from "./genesis.js";
-import type { Roster, RosterRef } from "./roster.js";
+import type { Roster } from "./roster.js";
+import type { RosterRef } from "./rosterfile.js";
 
 export class GatewayList {
   /** By listing. */

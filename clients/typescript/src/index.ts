@@ -5,9 +5,12 @@ export { decodeEnergy, encodeEnergy, energyValue, type EnergyTrade, openEnergy }
 export type { CallOptions } from "./failover.js";
 export type { Route } from "./gateway.js";
 export type { Listing } from "./genesis.js";
-export type { Roster, RosterRef } from "./roster.js";
+export type { Roster } from "./roster.js";
+export type { RosterRef } from "./rosterfile.js";
 export type { Road } from "./ladder.js";
-export { Member, type Options, PendingError, UnboundError, verifyReceipt } from "./member.js";
+export { Member, verifyReceipt } from "./member.js";
+export type { Options } from "./options.js";
+export { PendingError, UnboundError } from "./errors.js";
 export { type Address, checkShare, type Trade } from "./share.js";
 export type { Receipt } from "./verifier.js";
 export { SealedError } from "./wire.js";

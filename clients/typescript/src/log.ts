@@ -1,7 +1,7 @@
 // A roster's log, which only grows, and the head that names it (docs/spec/members.md).
 
 import { encodeListing, type Genesis, MAX_GATEWAYS, MAX_TEXT_BYTES } from "./genesis.js";
-import type { RosterFile, RosterRef } from "./roster.js";
+import type { RosterFile, RosterRef } from "./rosterfile.js";
 import { readSigners, signedByAuthority, successionDigest } from "./succession.js";
 import { type Bytes, decode, Decoder, ensure, H, hex, join, list, text, treeRoot, u32, u64, u8, unhex } from "./wire.js";
 

@@ -1,8 +1,7 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
 import { parseSummary, type Summary } from "./summary.js";
-import { type Genesis, type Listing, listingFields, listingShape, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
-import { digits, integer, listOf, object, omitted, string } from "./json.js";
+import { type Genesis, type Listing, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
 import {
   encodeGatewaysAndPin,
   encodeLog,
@@ -15,35 +14,14 @@ import {
   replay,
   ROSTER_VERSION,
 } from "./log.js";
+import { type Card, type RosterFile, type RosterRef, rosterShape } from "./rosterfile.js";
 import type { Address } from "./share.js";
-import { endorsementsShape, type Retirement, signedByAuthority, type Succession, successionShape } from "./succession.js";
+import { type Retirement, signedByAuthority, type Succession } from "./succession.js";
 import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
 
 // How many of a roster's last cards may be searched one by one.
 const MAX_UNINDEXED = 64;
 const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
-
-const rosterShape = object({
-  version: integer,
-  ledger: digits(32),
-  number: integer,
-  earlier: omitted(listOf(digits(32)), []),
-  cards: listOf(object({ name: string, sign: digits(32), read: digits(32), since: omitted(integer, 0), until: omitted(integer, 0) })),
-  gateways: listOf(listingShape),
-  removed_gateways: omitted(listOf(object({ ...listingFields, until: integer })), []),
-  pin: omitted(digits(148), ""),
-  pin_time_ms: omitted(integer, 0),
-  succession: omitted(successionShape, []),
-  endorsements: endorsementsShape,
-});
-export type RosterFile = ReturnType<typeof rosterShape>;
-type Card = RosterFile["cards"][number];
-
-/** Names the roster that is in force at a block. Its number is 0 until a decree has named one, and then nobody is a member. */
-export interface RosterRef {
-  number: number;
-  digest: Bytes;
-}
 
 function rule(holds: unknown, name: string, reason: string): asserts holds {
   ensure(holds, "bad_config", `roster: ${name}: ${reason}`);

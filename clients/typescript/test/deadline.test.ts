@@ -7,7 +7,8 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { CommitteeRequestSchema, CommitteeResponseSchema, LookupResponseSchema } from "../src/generated/sealed/v1/gateway_pb.js";
-import { Member, PendingError } from "../src/member.js";
+import { Member } from "../src/member.js";
+import { PendingError } from "../src/errors.js";
 import { PLACES } from "../src/turns.js";
 import { type Bytes, unhex } from "../src/wire.js";
 

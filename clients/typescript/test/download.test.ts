@@ -8,7 +8,8 @@ import { Download } from "../src/download.js";
 import type { Gateway, Service } from "../src/gateway.js";
 import type { Genesis } from "../src/genesis.js";
 import { encodeGatewaysAndPin, encodeLog, headDigest, LogSum, PIECE_BYTES, pieceHash } from "../src/log.js";
-import type { Roster, RosterFile } from "../src/roster.js";
+import type { Roster } from "../src/roster.js";
+import type { RosterFile } from "../src/rosterfile.js";
 import { Keys } from "../src/share.js";
 import { type Bytes, bytes, hex, join, list, range, SealedError, treeRoot, u32, u64, u8 } from "../src/wire.js";
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect } from "node:util";
 import { Gateway } from "../src/gateway.js";
-import { PendingError } from "../src/member.js";
+import { PendingError } from "../src/errors.js";
 import { Keys } from "../src/share.js";
 import { type Bytes, hex, join, SealedError, utf8 } from "../src/wire.js";
 

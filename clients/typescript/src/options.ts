@@ -1,0 +1,42 @@
+// What a program gives to make a Member.
+
+import type { Route } from "./gateway.js";
+import type { Listing } from "./genesis.js";
+import type { Bytes } from "./wire.js";
+
+export interface Options {
+  /** The member's 32 secret bytes. */
+  seed: Bytes;
+  /** The seeds that this one has replaced. They read the member's earlier trades, and sign nothing. */
+  formerSeeds?: Bytes[];
+  /** The text of genesis.json, from a source that you trust. */
+  genesis: string;
+  /** The text of roster.json, which gives names, and the gateways if they have changed since genesis. */
+  roster?: string;
+  /** What onRoster was last given: a roster that had to be fetched. It takes the place of the roster unless that is newer. */
+  fetchedRoster?: string;
+  // Keeping the roster spares a download of 3.6 MB, at 40,000 members, at each start without a current roster. It is
+  // off because it needs a place to write. Set it in any program that restarts; openProfile does. See
+  // journal/bugs/14-stale-roster.md.
+  onRoster?: (roster: string) => void;
+  /**
+   * Returns the texts of any rosters that have come since it was last called. It is called at most once a second while the
+   * member makes calls, so that a member whose gateways are all gone can be told of others. openProfile sets it.
+   */
+  // That spares a restart once all known gateways are gone. The gain was not measured. It is off because it needs a
+  // place to read from. Set it in any program that runs for long. See journal/bugs/120-a-running-member-kept-its-gateways.md.
+  newRosters?: () => string[];
+  /** How to reach a gateway, or undefined to leave it out. It is also asked about each gateway that a later roster adds. */
+  route: (gateway: Listing) => Route | undefined;
+  /** What onCheckpoint was last given: the latest committee, with its proof. The member sends trades to no older one. */
+  checkpoint?: Bytes;
+  // Keeping the checkpoint stops a restarted member from being led back to an old committee, for about 22 KB written
+  // at each handover. The gain was not measured. It is off because it needs a place to write. Set it in any program
+  // that restarts; openProfile does. See journal/committee-proofs.md and journal/bugs/12-old-chain-shares.md.
+  onCheckpoint?: (checkpoint: Bytes) => void;
+  /**
+   * Five times what a healthy ledger takes over a call. The default is 5 s. A call also goes to another gateway once it has
+   * taken a tenth of this and twice the usual time, as far as the member's budget allows (docs/spec/overload.md).
+   */
+  patienceMs?: number;
+}
