@@ -177,24 +177,6 @@ func TestAKeylessTradeBlocksNoEqualOneOnceItsOutcomeIsKnown(t *testing.T) {
 	}
 }
 
-func TestAnEntryLeavesTheOutboxOnceItsSlipIsMended(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile := g.install(1)
-	g.order(profile, "order", body)
-	slip, _ := onlySlip(t, filepath.Join(profile, "outbox"))
-	g.must(os.WriteFile(slip, []byte("damaged"), 0o600))
-	call := g.serveAgent(profile)
-	damaged := call("POST /v1/trades?to=bob&wait=300", "order", body, nil)
-	g.recoverOutbox(profile)
-	g.must(os.Remove(slip))
-	mended := call("POST /v1/trades?to=bob&wait=300", "order", body, nil)
-	var listed agent.Outbox
-	if call("GET /v1/outbox", "", nil, &listed); damaged != 500 || mended != 200 || len(listed.Entries) > 0 {
-		t.Errorf("the answers are %d and %d, and %d entries stay", damaged, mended, len(listed.Entries))
-	}
-}
-
 func TestAnAgentNamesNoOtherTradeAsARequestsOwn(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)

@@ -160,21 +160,3 @@ func TestAMiscomputedDraftIsNeverSent(t *testing.T) {
 		t.Errorf("it was sent %d times, and Save gave the error %v", sent, err)
 	}
 }
-
-// One of the two references sorts first, so each gets the bad draft in turn.
-func TestAMiscomputedDraftHoldsUpNoOther(t *testing.T) {
-	for _, references := range [][2]string{{"a", "b"}, {"b", "a"}} {
-		s := newSite(t, 4)
-		m := s.as(readtest.Author)
-		bad, _ := s.ledger.UnmarshalDraft(s.miscomputedDraft())
-		good, _ := m.Prepare(counterparty, body)
-		outbox, _ := m.Outbox(t.TempDir())
-		if err := errors.Join(outbox.Leave(references[0], bad), outbox.Leave(references[1], good)); err != nil {
-			t.Fatal(err)
-		}
-		receipts, err := outbox.Flush(within(t, ample))
-		if len(receipts) != 1 || !errors.Is(err, client.ErrMalformed) {
-			t.Errorf("Flush gave %d receipts, and the error %v", len(receipts), err)
-		}
-	}
-}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -69,30 +67,6 @@ func (g *grid) saveOffer(profile string, offer *deal.Offer) *client.Receipt {
 	receipt, err := o.Submit(within(g.t, ample), offer.Reference(), counterparty, accepted)
 	g.must(err)
 	return receipt
-}
-
-func TestARestoredMemberIsNotToldThatASavedOfferExpiredUnsaved(t *testing.T) {
-	t.Parallel()
-	for _, recovers := range []bool{false, true} {
-		g, ctx := newGrid(t), within(t, ample)
-		profile, offer := g.install(1), g.offerToAnn(time.Now().Add(-time.Minute))
-		restored := g.backUp(profile)
-		first := g.saveOffer(profile, offer)
-		_, o := g.start(restored)
-		if recovers {
-			_, err := o.Recover(ctx, 0)
-			g.must(err)
-		}
-		if fate, _ := o.Fate(offer.Reference()); fate == client.Unsent {
-			t.Error("a saved trade is called unsent")
-		}
-		if again, err := deal.Accept(ctx, o, offer); again == nil || again.ID != first.ID {
-			t.Errorf("recovered %t: the repeat gives no first receipt: %v", recovers, err)
-		}
-		if r, err := deal.Accept(ctx, o, g.offerToAnn(time.Now().Add(-time.Hour))); r != nil || !errors.Is(err, deal.ErrExpiredOffer) {
-			t.Errorf("an offer that did expire unsaved gives %v", err)
-		}
-	}
 }
 
 func TestASavedDealIsNotRefusedWhileANewKeyAwaitsItsDecree(t *testing.T) {
@@ -185,7 +159,6 @@ func TestOfAcceptancesThatOverlapOneIsTheFirst(t *testing.T) {
 			return nil
 		}})
 		o := g.outboxAt(t, dir, gateway)
-		o.WaitUpTo(ample)
 		go func() {
 			receipt, err := deal.Accept(ctx, o, offer)
 			arrive()
@@ -259,19 +232,6 @@ func beforeSubmit(do func() error) vice {
 		}
 		return do()
 	}}
-}
-
-func TestRecoveryMendsADamagedSlip(t *testing.T) {
-	t.Parallel()
-	g, ctx := newGrid(t), within(t, ample)
-	profile := g.install(1)
-	first := g.order(profile, "order", body)
-	path, _ := onlySlip(t, filepath.Join(profile, "outbox"))
-	g.must(os.WriteFile(path, []byte("damaged"), 0o600))
-	_, o := g.start(profile)
-	_, err := o.Recover(ctx, 1)
-	g.must(err)
-	g.retryGives(profile, first)
 }
 
 func TestAVoidThatMeetsANewKeyIsSavedAgain(t *testing.T) {

@@ -140,27 +140,3 @@ func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
 		}
 	}
 }
-
-// The ledger's clock is five minutes behind this machine's.
-func TestAFastClockCallsNoOpenOfferExpired(t *testing.T) {
-	t.Parallel()
-	g, ctx := newGrid(t), within(t, ample)
-	seal := func() { g.HandoverAgo(5 * time.Minute) }
-	seal()
-	g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
-		if procedure == api.GatewayServiceTipProcedure {
-			time.Sleep(2 * time.Millisecond)
-			seal()
-		}
-		return nil
-	}})
-	m := g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).Via("bad")
-	outbox, err := m.Outbox(t.TempDir())
-	g.must(err)
-	if err := deal.CheckAcceptable(ctx, outbox, g.offerToAnn(time.Now().Add(-time.Second))); err != nil {
-		t.Errorf("an offer that is open gives %v", err)
-	}
-	if err := deal.CheckAcceptable(ctx, outbox, g.offerToAnn(time.Now().Add(-6*time.Minute))); !errors.Is(err, deal.ErrExpiredOffer) {
-		t.Errorf("one that has expired gives %v", err)
-	}
-}

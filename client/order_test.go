@@ -1,13 +1,11 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,16 +13,12 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
-	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
 // startOnLongLedger opens an outbox whose ledger has grown too much for any search that nobody asked for.
 func (g *grid) startOnLongLedger(profile string) *client.Outbox {
 	_, o := g.start(profile)
-	o.LimitScan(0)
 	return o
 }
 
@@ -78,7 +72,6 @@ func TestARestoredDiskImageRefusesAnotherBody(t *testing.T) {
 	g := newGrid(t)
 	profile, _ := g.rolledBack()
 	_, o := g.start(profile)
-	o.WaitUpTo(ample)
 	if _, err := o.SubmitTo(within(t, ample), "order", "bob", always([]byte("changed"))); !errors.Is(err, client.ErrReplayed) {
 		t.Error(err)
 	}
@@ -165,26 +158,6 @@ func TestAnOddlyTypedReferenceIsRefusedUnlessItIsKnown(t *testing.T) {
 	}
 }
 
-func TestDeletingASlipFreesItsReference(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile := g.install(1)
-	for week := uint64(1); week <= 4; week++ {
-		for range 2 {
-			if r := g.order(profile, "standing order", body); r.Position != week {
-				t.Fatalf("in week %d the order gets the receipt of week %d", week, r.Position)
-			}
-		}
-		slips, err := filepath.Glob(filepath.Join(profile, "outbox", "*.slip"))
-		g.must(err, os.Remove(slips[0]))
-		profile = g.backUp(profile)
-		g.recoverOutbox(profile)
-		if week == 3 {
-			g.replaceKeysOf("ann", profile)
-		}
-	}
-}
-
 func TestACheckThatCannotEndStopsNoTrade(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
@@ -204,70 +177,6 @@ func TestACheckThatCannotEndStopsNoTrade(t *testing.T) {
 		_, err := o.SubmitTo(within(t, 4*time.Second), "order", "bob", always(body))
 		return err == nil
 	})
-}
-
-func TestARecoveryNeedsNoBlockFromBeforeItsBackup(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	_, restored := g.tradeAndRestore((*grid).backUp)
-	blocks := g.Blocks()
-	backedUp := blocks[slices.IndexFunc(blocks, func(b *readtest.Block) bool { return b.Header.End() == 2 })]
-	v := vice{blocks: func(r *api.BlocksResponse) {
-		if bytes.Equal(r.Blocks[0].Block, wire.Marshal(backedUp.Block)) {
-			t.Error("the block of the backup's last trade was fetched")
-		}
-	}}
-	g.bad.set(v)
-	g.good.set(v)
-	g.recoverOutbox(restored)
-}
-
-func TestARecoveryRevivesNoReferenceThatIsForgottenMeanwhile(t *testing.T) {
-	t.Parallel()
-	g, ctx := newGrid(t), within(t, ample)
-	dir := t.TempDir()
-	g.Trade(1, 100)
-	controller, recovering := g.outboxAt(t, dir, g.good), g.outboxAt(t, dir, g.bad)
-	first, err := controller.SubmitTo(ctx, "order", "bob", always(body))
-	g.must(err)
-	// The slip is away while the recovery lists the folder, and is forgotten before the recovery reads its trade.
-	slip, content := onlySlip(t, dir)
-	g.must(os.Remove(slip))
-	forget := sync.OnceValue(func() error { return errors.Join(os.WriteFile(slip, content, 0o600), controller.Forget("order")) })
-	g.bad.set(vice{shown: func([]byte) error { return forget() }})
-	_, err = recovering.Recover(ctx, 1)
-	g.must(err)
-	if next, err := controller.SubmitTo(ctx, "order", "bob", always(body)); err != nil || next.ID == first.ID {
-		t.Errorf("the next order is not saved: %v", err)
-	}
-}
-
-// retryAfterALaterKey has a trade stay in flight while ann's keys are replaced, and be made again. The outbox is then rolled back.
-func retryAfterALaterKey(t *testing.T, second passage) {
-	l := newLife(t, 0)
-	c, u := l.copies[0], l.begin("order")
-	l.submit(c, u, delayed)
-	l.backups = []string{l.copyOf(c.dir)}
-	l.replaceOwnKeys()
-	l.submit(c, u, second)
-	l.restore(0, true)
-	late := l.post.inFlight[1:]
-	l.post.inFlight = l.post.inFlight[:1]
-	l.post.deliver()
-	l.submit(c, u, arrives)
-	l.post.inFlight = late
-	l.post.deliver()
-	l.judge()
-}
-
-func TestATradeThatALaterKeyHasMadeAgainIsNotCalledVoid(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) { retryAfterALaterKey(t, unanswered) })
-}
-
-func TestATradeThatALaterKeyHasInFlightIsNotCalledVoid(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) { retryAfterALaterKey(t, delayed) })
 }
 
 func TestARemovedMemberIsNotToldToRetry(t *testing.T) {
@@ -313,88 +222,4 @@ func (g *grid) retryIsNotRefused(profile string) {
 // tidy deletes every file of an outbox but its stamp.
 func (g *grid) tidy(profile string) {
 	g.must(exec.Command("find", filepath.Join(profile, "outbox"), "-type", "f", "!", "-name", "stamp", "-delete").Run())
-}
-
-func TestAStandingOrderIsSavedEachWeekOfAnOutboxThatKeepsOnlyItsStamp(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile, backup := g.install(1), ""
-	for week := uint64(1); week <= 6; week++ {
-		if r := g.order(profile, "standing order", body); r.Position != week {
-			t.Fatalf("in week %d the order gets the receipt of week %d", week, r.Position)
-		}
-		switch week {
-		case 1:
-			backup = g.backUp(profile)
-		case 4:
-			profile = backup
-			g.recoverOutbox(profile)
-		}
-		g.tidy(profile)
-	}
-}
-
-// tar reads a slip while that has its draft, and the stamp once the trade is saved.
-func TestABackupWithADraftAndALaterStampDoublesNothing(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile := g.install(1)
-	g.leavePending(profile, false)
-	restored := g.backUp(profile)
-	first := g.order(profile, "order", body)
-	g.must(exec.Command("cp", filepath.Join(profile, "outbox", "stamp"), filepath.Join(restored, "outbox")).Run())
-	g.recoverOutbox(restored)
-	g.retryGives(restored, first)
-}
-
-func TestAFormerKeyIsNotLookedUpForEver(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		l := newLife(t, 0)
-		c := l.copies[0]
-		l.replaceOwnKeys()
-		l.submit(c, l.begin("soon"), arrives)
-		c.Member().Close()
-		soon := l.post.count(api.GatewayServiceLookupProcedure)
-		time.Sleep(8 * 24 * time.Hour)
-		l.restart(c)
-		l.submit(c, l.begin("later"), arrives)
-		if later := l.post.count(api.GatewayServiceLookupProcedure) - soon; soon != 1 || later > 0 {
-			t.Errorf("the first order takes %d look-ups, and the later %d", soon, later)
-		}
-	})
-}
-
-// lookUpsAfterANewKey returns how many the dealers see with a member's second and third trades under a new key.
-func lookUpsAfterANewKey(l *life) int {
-	c := l.copies[0]
-	lost := l.begin("lost")
-	l.submit(c, lost, arrives)
-	l.restore(0, true)
-	l.replaceOwnKeys()
-	l.submit(c, lost, arrives)
-	before := l.post.count(api.GatewayServiceLookupProcedure)
-	l.submit(c, l.begin("second"), arrives)
-	l.restart(c)
-	l.submit(c, l.begin("third"), arrives)
-	defer l.judge()
-	return l.post.count(api.GatewayServiceLookupProcedure) - before
-}
-
-func TestOnAQuietLedgerANewKeyMarksNoTrade(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		if n := lookUpsAfterANewKey(newLife(t, 1)); n > 0 {
-			t.Errorf("%d look-ups mark the trades", n)
-		}
-	})
-}
-
-func TestOnABusyLedgerANewKeyMarksNoTrade(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 430, `look-ups mark the trades`, func(t *testing.T) {
-		if n := lookUpsAfterANewKey(newLife(t, 0)); n > 0 {
-			t.Errorf("%d look-ups mark the trades", n)
-		}
-	})
 }

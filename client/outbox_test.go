@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -48,42 +47,6 @@ func onlySlip(t *testing.T, dir string) (path string, content []byte) {
 	}
 	content, _ = os.ReadFile(paths[0])
 	return paths[0], content
-}
-
-func TestAnOutboxSavesOnce(t *testing.T) {
-	for name, v := range map[string]vice{
-		"never sent":       refusing(client.ErrUnavailable),
-		"its receipt lost": {receipt: func([]byte) ([]byte, error) { return nil, client.ErrUnavailable }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, dir, ctx := newSite(t, 4), t.TempDir(), within(t, ample)
-			id := s.leaveInDoubt(t, dir, v)
-			flushed, err := s.restart(t, dir).Flush(ctx)
-			if err != nil || len(flushed) != 1 || flushed[0].ID != id || flushed[0].Position != 1 {
-				t.Fatal(flushed, err)
-			}
-			if _, slip := onlySlip(t, dir); bytes.Contains(slip, body) || len(slip) != 86 {
-				t.Errorf("a saved trade left %d bytes", len(slip))
-			}
-
-			o := s.restart(t, dir)
-			if flushed, err := o.Flush(ctx); len(flushed) > 0 || err != nil {
-				t.Error(flushed, err)
-			}
-			if r, err := o.Submit(ctx, "order", counterparty, body); err != nil || r.ID != id {
-				t.Error(r, err)
-			}
-			if _, err := o.Submit(ctx, "order", counterparty, []byte("another")); !errors.Is(err, client.ErrReplayed) {
-				t.Error(err)
-			}
-			if err := o.Forget("order"); err != nil {
-				t.Fatal(err)
-			}
-			if r, err := o.Submit(ctx, "order", counterparty, []byte("another")); err != nil || r.Position != 2 {
-				t.Error(r, err)
-			}
-		})
-	}
 }
 
 func TestRetriesThatOverlapSaveOnce(t *testing.T) {
@@ -174,43 +137,6 @@ func TestOneGatewayCannotDenyAnOutboxItsSavedTrade(t *testing.T) {
 	}
 }
 
-// While Flush waits for an old trade's receipt, its reference is forgotten, and perhaps used again.
-func TestFlushLeavesANewerSlipAlone(t *testing.T) {
-	for _, reused := range []bool{true, false} {
-		s, dir := newSite(t, 4), t.TempDir()
-		s.leaveInDoubt(t, dir, hung)
-		held, release := make(chan struct{}), make(chan struct{})
-		arrived := sync.OnceFunc(func() { close(held) })
-		s.bad.set(vice{receipt: func(r []byte) ([]byte, error) {
-			arrived()
-			<-release
-			return r, nil
-		}})
-		s.good.set(vice{})
-		flusher, other := s.outboxAt(t, dir, s.bad), s.outboxAt(t, dir, s.good)
-		var flushing sync.WaitGroup
-		flushing.Go(func() {
-			if receipts, err := flusher.Flush(within(t, ample)); err != nil || len(receipts) != 1 {
-				t.Errorf("flushing: %v, %v", receipts, err)
-			}
-		})
-		<-held
-		if err := other.Forget("order"); err != nil {
-			t.Error(err)
-		}
-		if reused {
-			if _, err := other.Submit(within(t, ample), "order", counterparty, []byte("new")); err != nil {
-				t.Error(err)
-			}
-		}
-		close(release)
-		flushing.Wait()
-		if r, err := other.Submit(within(t, ample), "order", counterparty, []byte("new")); err != nil || r.Position != 2 {
-			t.Errorf("reused %v: the new trade: %+v, %v", reused, r, err)
-		}
-	}
-}
-
 // outboxAt opens the outbox as a process that has one gateway.
 func (s *site) outboxAt(t *testing.T, dir string, gateway *fake) *client.Outbox {
 	l, err := client.Connect(s.Genesis, client.Options{Gateways: []client.Gateway{gateway.Gateway}})
@@ -270,36 +196,6 @@ func TestAnOutboxNeverDisownsItsCallersDraft(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-// The lock's holder may be a process that was stopped, or whose disk hangs.
-func TestALockedSlipDoesNotOutlastTheTimeout(t *testing.T) {
-	t.Parallel()
-	s, dir := newSite(t, 4), t.TempDir()
-	id := s.leaveInDoubt(t, dir, hung)
-	path, _ := onlySlip(t, dir)
-	unlock, err := plain.Lock(t.Context(), path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer unlock()
-	rescue := time.AfterFunc(ample, unlock)
-
-	// The trade is saved, and only its draft cannot be dropped.
-	repeatUntil(t, "the trade was saved", func() bool {
-		receipt, err := s.restart(t, dir).Submit(within(t, time.Second), "order", counterparty, body)
-		return err == nil && receipt.ID == id
-	})
-	hasty, err := s.ledger.Member(readtest.Author).WithTimeout(patience).Outbox(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := hasty.Forget("order"); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("forgetting a locked slip gives %v", err)
-	}
-	if !rescue.Stop() {
-		t.Error("a call waited for the lock beyond its timeout")
-	}
 }
 
 func TestFlushDoesNotSpendItsCallersTimeOnALockedSlip(t *testing.T) {

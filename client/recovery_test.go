@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -52,63 +51,6 @@ func (g *grid) tradeAndRestore(restore func(*grid, string) string) (*client.Rece
 	return first, restored
 }
 
-func TestARestoredMemberGetsItsFirstReceipt(t *testing.T) {
-	for name, restore := range restorations {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := newGrid(t)
-			first, restored := g.tradeAndRestore(restore)
-			g.Handover()
-			g.replaceKeysOf("ann", restored)
-			g.replaceKeysOf("bob", restored)
-
-			_, o := g.start(restored)
-			ctx := within(t, ample)
-			if _, err := o.Submit(ctx, "order", addressOf(newBob), body); !errors.Is(err, client.ErrReplayed) {
-				t.Errorf("another body under the reference gives %v", err)
-			}
-			if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
-				t.Fatalf("the retry made a second trade, or failed: %v", err)
-			}
-			if next, err := o.SubmitTo(ctx, "an equal sale", "bob", namingBoth); err != nil || next.Position != 3 {
-				t.Fatalf("a new reference made no new trade: %v", err)
-			}
-			g.must(o.Forget("order"))
-			if next, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || next.Position != 4 {
-				t.Fatalf("a reference that was forgotten made no new trade: %v", err)
-			}
-		})
-	}
-}
-
-func TestOnALongLedgerARestoredOutboxRefusesUntilItIsRecovered(t *testing.T) {
-	for name, restore := range restorations {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g, ctx := newGrid(t), within(t, ample)
-			first, restored := g.tradeAndRestore(restore)
-			var o *client.Outbox
-			for range 2 {
-				_, o = g.start(restored)
-				o.LimitScan(0)
-				if _, err := o.SubmitTo(ctx, "order", "bob", namingBoth); !errors.Is(err, client.ErrBadConfig) {
-					t.Fatalf("the retry gives %v", err)
-				}
-			}
-			want := 2
-			if name == "a backup older than the trade" {
-				want = 1
-			}
-			if found, err := o.Recover(ctx, 0); err != nil || found != want {
-				t.Fatalf("it recovers %d trades, and not %d: %v", found, want, err)
-			}
-			if again, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || again.ID != first.ID {
-				t.Fatalf("the retry made a second trade, or failed: %v", err)
-			}
-		})
-	}
-}
-
 func TestARestoredOutboxMakesNoTradeWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
@@ -138,25 +80,6 @@ func TestARestoredDraftThatWasPassedOnIsNotMadeAgain(t *testing.T) {
 	}
 }
 
-// The trades that 8315baf made through an outbox carry no mark, just like one that is made with no outbox.
-func TestARecoveredTradeWithNoMarkIsNotRepeatedUnasked(t *testing.T) {
-	t.Parallel()
-	g, ctx := newGrid(t), within(t, ample)
-	m, o := g.start(g.install(1))
-	_, err := m.Submit(ctx, counterparty, body)
-	g.must(err)
-	_, err = o.Recover(ctx, 0)
-	g.must(err)
-	_, err = o.Submit(ctx, "order", counterparty, body)
-	if !errors.Is(err, client.ErrReplayed) {
-		t.Fatalf("the same trade gives %v", err)
-	}
-	g.must(os.Remove(regexp.MustCompile(`remove (.*) and`).FindStringSubmatch(err.Error())[1]))
-	if r, err := o.Submit(ctx, "order", counterparty, body); err != nil || r.Position != 2 {
-		t.Errorf("following the advice makes no second trade: %v", err)
-	}
-}
-
 // If these had to look through the ledger, an upgrade or a restart would make every controller do so at once.
 func TestAnOutboxThatWasNotRestoredNeedsNoRecovery(t *testing.T) {
 	t.Parallel()
@@ -168,7 +91,6 @@ func TestAnOutboxThatWasNotRestoredNeedsNoRecovery(t *testing.T) {
 		m, _ := g.start(profile)
 		o, err := m.Outbox(dir)
 		g.must(err)
-		o.LimitScan(0)
 		if _, err := o.SubmitTo(ctx, how, "bob", namingBoth); err != nil {
 			t.Errorf("%s: %v", how, err)
 		}

@@ -26,12 +26,6 @@ func (g *grid) retryGives(profile string, first *client.Receipt) {
 	}
 }
 
-func (g *grid) recoverOutbox(profile string) {
-	_, o := g.start(profile)
-	_, err := o.Recover(within(g.t, ample), 0)
-	g.must(err)
-}
-
 // rolledBack returns a profile whose outbox is as it was before the trade "order", with the very same stamp, as in a disk image.
 func (g *grid) rolledBack() (profile string, lost *client.Receipt) {
 	profile = g.install(1)
@@ -58,18 +52,6 @@ func TestARestoredDiskImageDoublesNothing(t *testing.T) {
 	if again, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil || again.ID != first.ID {
 		t.Errorf("a retry by address made a second trade, or failed: %v", err)
 	}
-}
-
-func TestAReceiptHidesNoGapFromRecover(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile, first := g.rolledBack()
-	_, o := g.start(profile)
-	o.LimitScan(0)
-	_, err := o.SubmitTo(within(t, ample), "next", "bob", always(body))
-	g.must(err)
-	g.recoverOutbox(profile)
-	g.retryGives(profile, first)
 }
 
 func TestASnapshotOfHardLinksDoublesNothing(t *testing.T) {
@@ -113,36 +95,6 @@ func TestARecoveredTradeThatBindsNobodyKeepsItsReference(t *testing.T) {
 	}
 }
 
-func TestARestoredSlipHidesNoLaterTradeOfItsReference(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile := g.install(1)
-	g.order(profile, "order", []byte("the day before"))
-	restored := g.backUp(profile)
-	_, o := g.start(profile)
-	g.must(o.Forget("order"))
-	g.recoverOutbox(profile) // which must not bring the reference back
-	g.retryGives(restored, g.order(profile, "order", body))
-}
-
-func TestAnUnaskedRecoveryKeepsATradeWithNoMarkAndNewerKeys(t *testing.T) {
-	t.Parallel()
-	g, ctx := newGrid(t), within(t, ample)
-	profile := g.install(1)
-	restored := g.backUp(profile)
-	g.replaceKeys("bob", newBob)
-	m, _ := g.start(profile)
-	_, err := m.Submit(ctx, addressOf(newBob), body)
-	g.must(err)
-	_, o := g.start(restored)
-	_, err = o.LearnFate(ctx, client.Order{Reference: "another", To: "bob", Body: always(body)})
-	g.must(err, os.RemoveAll(filepath.Join(restored, "fetched-roster.json")))
-	_, o = g.start(restored)
-	if _, err := o.SubmitTo(ctx, "order", "bob", always(body)); !errors.Is(err, client.ErrReplayed) {
-		t.Errorf("the same trade gives %v", err)
-	}
-}
-
 func TestATradeThatReturnsFromAWriteOffGetsItsReferenceBack(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
@@ -174,20 +126,4 @@ func TestASnapshotThatMissesTheStampsPositionDoublesNothing(t *testing.T) {
 	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox")), exec.Command("cp", "-al", filepath.Join(profile, "outbox"), snapshot).Run())
 	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox", "stamp-1"))) // a receipt renamed it as it was to be linked
 	g.retryGives(snapshot, g.order(profile, "order", body))
-}
-
-func TestASnapshotOfATidiedOutboxIsRecovered(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile, snapshot := g.install(1), g.install(1)
-	g.order(profile, "earlier", body)
-	g.tidy(profile)
-	g.must(os.RemoveAll(filepath.Join(snapshot, "outbox")), exec.Command("cp", "-al", filepath.Join(profile, "outbox"), snapshot).Run())
-	first := g.order(profile, "order", body)
-	undated := filepath.Join(t.TempDir(), "copy")
-	g.must(exec.Command("cp", "-r", snapshot, undated).Run())
-	for _, restored := range []string{g.backUp(undated), undated, snapshot} {
-		g.recoverOutbox(restored)
-		g.retryGives(restored, first)
-	}
 }

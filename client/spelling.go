@@ -1,17 +1,12 @@
 package client
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
-
-	"tidewater.example/sealed/internal/base/code"
 )
 
 // Spellings lists the ways in which files and HTTP libraries write one reference: bare or in quotes, after a byte order
@@ -30,42 +25,4 @@ func Spellings(reference string) (all []string) {
 		}
 	}
 	return all
-}
-
-// Spelling returns a typed reference as the outbox has stored it, or else as it is given. So a trade is stored
-// under the very text that its caller gave, where every build looks for it, and is found under any other. It needs no network.
-func (o *Outbox) Spelling(reference string) string {
-	for _, spelling := range append([]string{reference}, Spellings(reference)...) {
-		_, err := os.Lstat(o.path(spelling))
-		if errors.Is(err, fs.ErrNotExist) {
-			_, _, err = o.marked(spelling)
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			return spelling
-		}
-	}
-	return reference
-}
-
-// respell must follow every search, since that may have found the order's reference.
-func (o *Outbox) respell(ord *order) {
-	if ord.Typed {
-		ord.Reference = o.Spelling(ord.Reference)
-	}
-}
-
-// checkSpelling refuses a new typed reference that looks like another, and would not be found under that one.
-func (ord *Order) checkSpelling() error {
-	if !ord.Typed {
-		return nil
-	}
-	unseen := func(c rune) bool {
-		return unicode.In(c, unicode.Cc, unicode.Cf) && !unicode.Is(unicode.Join_Control, c)
-	}
-	spellings := Spellings(ord.Reference)
-	if bare := spellings[0]; bare != "" && !strings.ContainsFunc(bare, unseen) && slices.Contains(spellings, ord.Reference) {
-		return nil
-	}
-	return code.Malformed.Errorf("the reference %+q has an invisible character, or much white space at an end, so it was not sent; "+
-		"mend this one alone, since references that were sent before must keep their spelling", ord.Reference)
 }

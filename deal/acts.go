@@ -3,50 +3,102 @@ package deal
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/digest"
 )
 
 // DefaultValidity is how long an offer stays open if its maker names no expiry.
 const DefaultValidity = 15 * time.Minute
 
-// Propose returns the member's offer of a deal of which it is the seller or the buyer. It saves nothing,
-// and needs the network only if the roster at hand lacks a party.
+// Propose returns the member's offer of a deal of which it is the seller or the buyer. It saves nothing, and needs
+// the network only if the roster at hand lacks a party, or the member has yet to learn the ledger's time.
 //
-// A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from [client.Member.Now]. A caller that
-// sets both gets the same deal from every call, so an offer that it makes again after a crash counts once.
+// A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from now by the ledger's time. A caller that
+// sets both gets the same deal from every call. ProposeOnce sets both from a key.
 func Propose(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err error) {
 	if terms.Nonce == (Nonce{}) {
 		rand.Read(terms.Nonce[:])
 	}
 	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
-	if terms.Expires, err = expiry(ctx, m, terms.Expires); err != nil {
+	terms.Expires, err = Expiry(ctx, m, terms.Expires)
+	if err != nil {
 		return nil, err
 	}
 	return propose(ctx, m, &Offer{Kind: KindDeal, Terms: terms})
 }
 
+// ProposeOnce is Propose under a key, such as [client.Member.NewKey] returns. The same key and terms give the same deal
+// on any machine and after any replacement of the member's keys, so an offer that is made again after a crash counts once.
+//
+// The Nonce follows from the key. A zero Expires is DefaultValidity from the key's time, so a key with no time needs one.
+// ErrExpiredOffer says only that the time has passed: an earlier copy of the offer may have been accepted.
+func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms) (*Offer, error) {
+	key, err := client.BareKey(key)
+	if err != nil {
+		return nil, err
+	}
+	terms.Expires, err = ExpiryUnder(m, key, terms.Expires)
+	if err != nil {
+		return nil, err
+	}
+	if terms.Expires.IsZero() {
+		return nil, client.ErrMalformed.Errorf("the key %q has no time, so a repeat would get another expiry and be another deal; give an expiry, or a dated key", key)
+	}
+	name, err := m.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	terms.Nonce = nonceOf(m.Ledger().ID(), name, key)
+	return Propose(ctx, m, terms)
+}
+
+// nonceOf takes no secret, which would change with the maker's keys. A counterparty can test guesses of the key by it, and gains nothing by that.
+func nonceOf(ledger digest.Hash, maker, key string) Nonce {
+	sum := digest.Sum(digest.OfferNonce, ledger[:], binary.BigEndian.AppendUint32(nil, uint32(len(maker))), []byte(maker), []byte(key))
+	return Nonce(sum[:])
+}
+
+// ExpiryUnder returns the expiry of an offer under a bare key. That is the given one, or else DefaultValidity
+// from the key's time, or else zero. It refuses a key that is dated ahead, whose offer would stay open for longer than its maker thinks.
+func ExpiryUnder(m *client.Member, key string, given time.Time) (time.Time, error) {
+	made, dated, err := client.KeyTime(key)
+	if err != nil || !dated || !given.IsZero() {
+		return given.Truncate(time.Second).UTC(), err
+	}
+	return made.Add(DefaultValidity), m.CheckKey(key)
+}
+
 // ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is as for Propose.
 func ProposeCancel(ctx context.Context, m *client.Member, terms *Terms, expires time.Time) (*Offer, error) {
-	expires, err := expiry(ctx, m, expires)
+	expires, err := Expiry(ctx, m, expires)
 	if err != nil {
 		return nil, err
 	}
 	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: expires})
 }
 
-// expiry returns that of a new offer, and refuses one that has passed. It counts by the ledger's time, which will judge it.
-func expiry(ctx context.Context, m *client.Member, given time.Time) (time.Time, error) {
+// Expiry returns that of a new offer, which is DefaultValidity from now if none is given, and refuses one that has passed.
+// It counts by the ledger's time, which will judge it.
+func Expiry(ctx context.Context, m *client.Member, given time.Time) (time.Time, error) {
 	given = given.Truncate(time.Second).UTC()
-	if time.Now().Before(given) {
+	now, corrected := m.Clock()
+	if now.Before(given) {
 		return given, nil
 	}
-	now, err := m.Now(ctx)
-	if err != nil || given.IsZero() {
-		return now.Add(DefaultValidity).Truncate(time.Second).UTC(), err
+	if !corrected || !given.IsZero() {
+		var err error
+		now, err = m.Now(ctx)
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
+	if given.IsZero() {
+		return now.Add(DefaultValidity).Truncate(time.Second).UTC(), nil
 	}
 	return given, checkOpen(given, now)
 }
@@ -77,89 +129,77 @@ func checkOpen(deadline, now time.Time) error {
 	return nil
 }
 
-// Reference returns the reference under which Accept keeps the offer in an outbox.
+// Reference returns the key under which an offer is accepted by a caller that has no dated one.
 func (o *Offer) Reference() string {
 	return fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
 }
 
-// Order returns what AcceptAs gives an outbox.
-func (o *Offer) Order(caller string) client.Order {
+// Request returns what AcceptUnder gives an outbox. It refuses an offer that is altered, or that the roster at hand shows
+// to be for another member, and makes no call. Whatever depends on the roster in force or the ledger's time is left to the outbox.
+func (o *Offer) Request(m *client.Member, key string) (client.Request, error) {
 	body, err := o.Body()
-	return client.Order{Reference: o.Reference(), To: o.Maker, Caller: caller, Common: true, Body: func(_, to client.Address) ([]byte, error) {
-		if to.Sign != o.Key {
-			return nil, ErrBadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", o.Maker)
-		}
-		return body, err
-	}}
-}
-
-// CheckAcceptable refuses, as Accept does, an offer that has expired or is not meant for the member
-// whose outbox this is. It saves nothing, and needs the network only if the roster at hand lacks that member,
-// or this machine's clock says that the offer has expired.
-func CheckAcceptable(ctx context.Context, outbox *client.Outbox, o *Offer) error {
-	return CheckAcceptableAs(ctx, outbox, o, "")
-}
-
-// CheckAcceptableAs is CheckAcceptable for a caller of AcceptAs.
-func CheckAcceptableAs(ctx context.Context, outbox *client.Outbox, o *Offer, caller string) error {
-	m := outbox.Member()
+	if err != nil {
+		return client.Request{}, err
+	}
 	if o.Ledger != m.Ledger().ID() {
-		return ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
+		return client.Request{}, ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
 	}
-	name, refusal := m.Name(ctx)
-	if refusal == nil && name != o.Taker() {
-		return ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), name)
-	} else if refusal == nil {
-		refusal = checkOpen(o.Deadline(), time.Now())
+	if card, ok := m.Ledger().Roster().ByKey(m.Address().Sign); ok && card.Name != o.Taker() {
+		return client.Request{}, ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), card.Name)
 	}
-	if !client.IsFinal(refusal) {
-		return refusal
+	key, err = o.acceptanceKey(key)
+	if err != nil {
+		return client.Request{}, err
 	}
-	// An earlier acceptance may have been saved in time, or under a former key, and then its outcome is the answer.
-	if fate, err := outbox.LearnFate(ctx, o.Order(caller)); fate != client.Unsent {
-		return err
-	} else if !errors.Is(refusal, ErrExpiredOffer) {
-		return refusal
+	terms := &client.Acceptance{Kind: string(o.Kind), Key: o.Key, Taker: o.Taker(), Deadline: o.Deadline(), Reference: o.Reference()}
+	return client.Request{Reference: key, To: o.Maker, Body: body, Offer: terms}, nil
+}
+
+// acceptanceKey returns a caller's key if that is dated, and otherwise the offer's Reference.
+func (o *Offer) acceptanceKey(given string) (string, error) {
+	if given == "" {
+		return o.Reference(), nil
 	}
-	// This clock may be fast. The ledger is asked for its time only now that it has answered, since Now waits out no outage.
-	if now, err := m.Now(ctx); err != nil || now.Before(o.Deadline()) {
-		return err
+	key, err := client.BareKey(given)
+	if err != nil {
+		return "", err
 	}
-	// Now may have gone by this clock all the same, and then a call that is under way could still save the offer in time.
-	if fate, err := outbox.Expire(ctx, o.Order(caller)); fate != client.Unsent {
-		return err
+	if _, dated, _ := client.KeyTime(key); !dated { // BareKey has checked it
+		return o.Reference(), nil
 	}
-	return refusal
+	return key, nil
 }
 
 // Accept saves an offer, of either kind, for the member whose outbox this is. With no error, the offer
 // has taken effect. After a crash or a timeout, call it again: it saves one trade at most.
 //
 // An error that comes with a receipt says that the trade is saved but adds nothing. That is
-// client.ErrReplayed if an earlier call had the receipt already, and ErrExpiredOffer if its block came too late.
+// client.ErrReplayed if an earlier call had saved it, and ErrExpiredOffer if its block came too late.
+// ErrExpiredOffer with no receipt says that no call has saved it in time, and that none can.
 func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Receipt, error) {
-	return AcceptAs(ctx, outbox, o, "")
-}
-
-// AcceptAs is Accept for a caller that has a name for its request. If the offer was accepted under that
-// name, every repeat gets the receipt with no error, and under any other it gets client.ErrReplayed.
-func AcceptAs(ctx context.Context, outbox *client.Outbox, o *Offer, caller string) (*client.Receipt, error) {
-	if _, err := o.Body(); err != nil {
-		return nil, err
-	}
-	if err := CheckAcceptableAs(ctx, outbox, o, caller); err != nil {
-		return nil, err
-	}
-	receipt, repeated, err := outbox.SubmitOrRepeat(ctx, o.Order(caller))
-	switch {
-	case err != nil:
-	case !receipt.Time.Before(o.Deadline()):
-		err = ErrExpiredOffer.Errorf("trade %v was saved at %s, after the offer expired, so it counts for nothing; a new offer is needed",
-			receipt.ID, receipt.Time.Format(time.RFC3339))
-	case repeated:
-		err = client.ErrReplayed.Errorf("the offer was accepted before, by trade %v, and counts once", receipt.ID)
+	receipt, repeated, err := AcceptUnder(ctx, outbox, o, "")
+	if err == nil && repeated {
+		err = ErrAcceptedBefore(receipt)
 	}
 	return receipt, err
+}
+
+// ErrAcceptedBefore returns the error that Accept gives a repeat.
+func ErrAcceptedBefore(first *client.Receipt) error {
+	return client.ErrReplayed.Errorf("the offer was accepted before, by trade %v, and counts once", first.ID)
+}
+
+// AcceptUnder is Accept under a key, such as [client.Member.NewKey] returns. A repeat gets the first receipt with no error.
+//
+// A dated key costs the ledger less than any other, so a busy program should use one, and must give the same in every attempt.
+// Under two dated keys an offer is saved twice, though its deal counts once, and ErrExpiredOffer speaks only for the key that it
+// answers. A key with no time is replaced by the offer's Reference.
+func AcceptUnder(ctx context.Context, outbox *client.Outbox, o *Offer, key string) (_ *client.Receipt, repeated bool, _ error) {
+	request, err := o.Request(outbox.Member(), key)
+	if err != nil {
+		return nil, false, err
+	}
+	return outbox.SubmitRequest(ctx, request)
 }
 
 // Void has the office void a deal. It saves the reason to each party that is still a member, so that both can read it,
@@ -213,9 +253,8 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 // saveBinding saves a body again if it turns out to bind nobody. Each further reference is named for the trade before, so a repeat follows the same chain.
 func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
 	for reference := first; ; {
-		order := client.Order{Reference: reference, To: to, Common: true, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }}
-		receipt, _, err := outbox.SubmitOrRepeat(ctx, order)
-		if receipt == nil || !errors.Is(err, client.ErrUnknownMember) {
+		receipt, _, err := outbox.SubmitRequest(ctx, client.Request{Reference: reference, To: to, Body: body})
+		if receipt == nil || !errors.Is(err, client.ErrEnded) {
 			return receipt, err
 		}
 		reference = fmt.Sprint(first, "/after/", receipt.ID)

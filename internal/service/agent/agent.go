@@ -1,8 +1,8 @@
 // Package agent offers one member's saving, reading, deals, proofs and inbox as HTTP and JSON, to
 // programs on the same machine. It verifies everything by the SDK, so its callers need no cryptography.
 //
-// A request to save goes to disk first, and stays in a queue until it is saved or refused. The SDK's
-// outbox lies beneath that queue, and sees to it that no number of attempts makes a second trade.
+// A request to save goes into the profile's outbox first, and the agent sends it from there until it is saved or
+// refused. The ledger saves one trade for each key, so no number of attempts makes a second.
 package agent
 
 import (
@@ -41,19 +41,14 @@ type Options struct {
 
 // An Agent serves one profile.
 type Agent struct {
-	options Options
-	member  *client.Member
-	outbox  *client.Outbox
-	token   string
-	queue   *queue
-	answers answers
-	unlock  func()
-
-	keyless    keyless
-	deliveries *deliveries
-
-	accepting namedLocks // by an offer's reference, or a trade's bare one
-	binding   namedLocks // by an acceptance's key; taken second
+	options  Options
+	member   *client.Member
+	outbox   *client.Outbox
+	token    string
+	queue    *queue
+	answers  answers
+	upgrader upgrader
+	unlock   func()
 }
 
 // Open loads a profile, and makes its token if there is none. It needs no network.
@@ -63,6 +58,8 @@ func Open(o Options) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{options: o, member: m, unlock: func() {}}
+	a.queue = newQueue(a, o.Log)
+	a.upgrader.log, a.upgrader.step = o.Log, a.upgrade
 	if err := a.openFiles(filepath.Join(o.Profile, stateFolder)); err != nil {
 		a.Close()
 		return nil, err
@@ -88,20 +85,10 @@ func (a *Agent) openFiles(dir string) error {
 	if err != nil {
 		return err
 	}
-	a.queue, err = openQueue(filepath.Join(dir, "queue"), a, a.options.Log)
-	if err != nil {
-		return err
-	}
-	a.deliveries = openDeliveries(filepath.Join(dir, "owed"), func(content, key string) { a.linger(unansweredName(content), key) })
-	for _, e := range a.queue.backlog {
-		if e.keyless { // a crash may have cut its caller off
-			a.noteUnanswered(e.content, e.Key)
-		}
-	}
-	return nil
+	return migrateQueue(context.Background(), dir, a.outbox)
 }
 
-// lockFolder keeps a second agent out, which would send what the first had withdrawn.
+// lockFolder keeps a second agent out, which would sign a second offer under one key, and double the rate of the backlog.
 func lockFolder(dir string) (unlock func(), _ error) {
 	path := filepath.Join(dir, "lock")
 	if err := errors.Join(plain.MakeDir(dir), os.WriteFile(path, nil, 0o600)); err != nil {
@@ -130,8 +117,14 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	erasing.Go(func() { a.answers.keepErasing(ctx) })
+	a.upgrader.ctx = ctx
+	defer a.upgrader.running.Wait()
+	defer cancel()
 	stop := a.queue.start()
 	defer stop()
+	if _, err := a.entries(ctx); err != nil && ctx.Err() == nil {
+		return err
+	}
 	server := &http.Server{
 		Handler: a.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: callTimeout, MaxHeaderBytes: 16 << 10,
@@ -139,7 +132,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- a.deliveries.serve(server, listener) }()
+	go func() { failed <- server.Serve(listener) }()
 	select {
 	case err := <-failed:
 		return err
@@ -149,6 +142,10 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer endGrace()
 	_ = server.Shutdown(grace) // a caller that is cut off can repeat its request
 	return nil
+}
+
+func (a *Agent) upgrade(context.Context) error {
+	return client.ErrNeedsUpgrade.Errorf("run `sealed member upgrade`")
 }
 
 // Roster returns the newest roster that the agent has.

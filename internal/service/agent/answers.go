@@ -1,9 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io/fs"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -11,7 +14,7 @@ import (
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// answers remembers the Idempotency-Keys of the operations on deals. Those of plain trades are the SDK's references.
+// answers remembers the offer that each Idempotency-Key got. An offer is on no ledger, so only its file can refuse other terms under its key.
 type answers struct {
 	records
 	signing namedLocks // by a bare key
@@ -21,21 +24,26 @@ type answers struct {
 type answer struct {
 	Request string      `json:"request"`         // a fingerprint; empty once the offer's terms are erased
 	Offer   *deal.Offer `json:"offer,omitempty"` // then with no more of them than the nonce and the expiry
-
-	Reference string `json:"reference,omitempty"` // of the offer that it accepts
 }
 
 func answerName(operation, key string) string { return fingerprint([]string{operation, key}) }
 
-// find reads the answer under any spelling of a key, and returns its name, or else the name for the key as it is.
+// find reads the answer under any spelling of a key, and returns its name, or else the name for the bare key.
+// Earlier builds stored a key as it was spelled.
 func (s *answers) find(operation, key string, first *answer) (name string, _ error) {
-	for _, spelling := range append([]string{key}, client.Spellings(key)...) {
+	for _, spelling := range append([]string{key}, client.Spellings(bareOf(key))...) {
 		name = answerName(operation, spelling)
 		if err := s.read(name, first); !errors.Is(err, fs.ErrNotExist) {
 			return name, err
 		}
 	}
-	return answerName(operation, key), fs.ErrNotExist
+	return answerName(operation, bareOf(key)), fs.ErrNotExist
+}
+
+// bareOf returns a key's bare spelling, or the key itself if only an earlier build would take it.
+func bareOf(key string) string {
+	bare, _ := client.BareKey(key)
+	return cmp.Or(bare, key)
 }
 
 // An offering is a request to sign an offer.
@@ -52,7 +60,7 @@ func (s *answers) once(o offering) (*deal.Offer, error) {
 	var first answer
 	name, asked, err := "", fingerprint(o.request), fs.ErrNotExist
 	if o.key != "" {
-		defer s.signing.lock(client.Spellings(o.key)[0])()
+		defer s.signing.lock(bareOf(o.key))()
 		name, err = s.find(o.operation, o.key, &first)
 	}
 	isNew := errors.Is(err, fs.ErrNotExist)
@@ -107,11 +115,13 @@ func (s *answers) keepErasing(ctx context.Context) {
 	}
 }
 
-// has reports whether a key is known to have been used for this request.
-func (s *answers) has(operation, key string, request any) bool {
-	var first answer
-	_, err := s.find(operation, key, &first)
-	return err == nil && first.Request == fingerprint(request)
+// namedLocks gives each name a lock, which it shares with few others.
+type namedLocks [64]sync.Mutex
+
+func (l *namedLocks) lock(name string) (unlock func()) {
+	lock := &l[crc32.ChecksumIEEE([]byte(name))%uint32(len(l))]
+	lock.Lock()
+	return lock.Unlock
 }
 
 func errKeyTaken(key string) error {

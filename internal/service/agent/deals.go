@@ -2,14 +2,12 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/crypto/digest"
 )
 
 func (a *Agent) routeDeals(api huma.API) {
@@ -25,11 +23,6 @@ func (a *Agent) routeDeals(api huma.API) {
 	describeBody[deal.Offer](api, "/v1/deals")
 }
 
-// Offering holds the parameter of the operations that sign an offer.
-type Offering struct {
-	Key string `header:"Idempotency-Key" doc:"A repeat under this key gets the first offer, so that only one deal can come of it."`
-}
-
 // A Proposal holds the terms of an offer, as its maker sees them.
 type Proposal struct {
 	To       string    `json:"to" doc:"The other party's name on the roster."`
@@ -38,12 +31,12 @@ type Proposal struct {
 	Price    *int64    `json:"price_millionths_per_kwh" nullable:"false" doc:"Below zero the seller pays."`
 	Start    time.Time `json:"start" doc:"Of delivery. All times are in whole seconds."`
 	End      time.Time `json:"end"`
-	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is in 15 minutes."`
+	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key, or else from now."`
 	Note     string    `json:"note,omitempty"`
 }
 
 type offerInput struct {
-	Offering
+	Keyed
 	Body Proposal
 }
 
@@ -60,24 +53,40 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	if p.Side == "buy" {
 		terms.Seller, terms.Buyer = p.To, name
 	}
-	// An offer that names its expiry is so the same deal again, though the record of its key was lost with a disk.
-	if in.Key != "" {
-		secret := a.member.Keys().Signer().Seed()
-		nonce := digest.Sum(digest.OfferNonce, secret[:], []byte(client.Spellings(in.Key)[0]))
-		terms.Nonce = deal.Nonce(nonce[:])
-	}
 	offer, err := a.answers.once(offering{
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
 		terms: func() (deal.Terms, error) { return terms, nil },
-		sign:  func(terms deal.Terms) (*deal.Offer, error) { return deal.Propose(ctx, a.member, terms) },
+		sign: func(terms deal.Terms) (*deal.Offer, error) {
+			expires, err := a.expiry(ctx, in.Key, p.Expires)
+			if err != nil {
+				return nil, err
+			}
+			terms.Expires = expires
+			return deal.ProposeOnce(ctx, a.member, in.Key, terms)
+		},
 	})
 	return &reply[*deal.Offer]{offer}, err
 }
 
+// expiry returns that of a new offer. Only for a key with no time does a repeat depend on the offer's file for it.
+func (a *Agent) expiry(ctx context.Context, key string, given time.Time) (time.Time, error) {
+	if key != "" {
+		bare, err := client.BareKey(key)
+		if err != nil {
+			return time.Time{}, err
+		}
+		given, err = deal.ExpiryUnder(a.member, bare, given)
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
+	return deal.Expiry(ctx, a.member, given)
+}
+
 type cancelInput struct {
-	Offering
+	Key string `header:"Idempotency-Key" doc:"A repeat under this key gets the first offer."`
 	TradePath
-	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is in 15 minutes."`
+	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is as for an offer of a deal."`
 	Body    *struct {
 		_       struct{}  `nullable:"true"`
 		Expires time.Time `json:"expires,omitzero" doc:"In place of the parameter."`
@@ -101,60 +110,40 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 			return *terms, nil
 		},
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			return deal.ProposeCancel(ctx, a.member, &terms, in.Expires)
+			expires, err := a.expiry(ctx, in.Key, in.Expires)
+			if err != nil {
+				return nil, err
+			}
+			return deal.ProposeCancel(ctx, a.member, &terms, expires)
 		},
 	})
 	return &reply[*deal.Offer]{offer}, err
 }
 
 type acceptInput struct {
-	Saving
+	Key string `header:"Idempotency-Key" doc:"A dated key costs the ledger least, and must be the same in every attempt. Under any other key, or none, the offer itself names the order."`
+	Waiting
 	RawBody []byte
 }
 
-// accept saves an offer once, with a key or without. The key only tells a retry, which gets the receipt, from a second acceptance.
+// accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
 func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
-	offer, err := deal.ParseOffer(in.RawBody)
+	request, err := acceptanceOf(a.member, in.RawBody, in.Key)
 	if err != nil {
 		return nil, err
 	}
-	until := in.until()
-	checking, cancel := context.WithTimeout(ctx, leastLookup)
-	defer cancel()
-	r := &request{
-		OutboxEntry: OutboxEntry{Key: offer.Reference(), Kind: string(offer.Kind), To: offer.Maker},
-		Body:        mustMarshal(offer), Caller: a.callerOf(offer.Reference(), in.Key),
+	out, err := a.place(ctx, request, in.until())
+	if err == nil && out.Replayed && in.Key == "" {
+		receipt := out.Body.(*client.Receipt)
+		return nil, problemWith(receipt, deal.ErrAcceptedBefore(receipt))
 	}
-	if !a.queue.waits(r.Key) { // or else that entry's outcome is the answer
-		before := a.Roster()
-		refusal := deal.CheckAcceptableAs(checking, a.outbox, offer, r.Caller)
-		if err := a.unlessAwaitingDecree(before, refusal); client.IsFinal(err) {
-			return nil, err
-		}
-		if a.mayBeSaved(r.Key) {
-			_, _ = a.provenUnsent(checking, r) // out of the ledger's reach, the request is queued all the same
-		}
-	}
-	e, err := a.enqueueAcceptance(r, in.Key)
-	if fate, _ := a.outbox.Fate(r.Key); err == errAcceptedBefore && fate == client.Saved {
-		return outcomeOf(a.await(ctx, r, nil, until)) // the trade's ID says whose it is
-	} else if queued := a.queue.queuedAs(r.Key); err == errAcceptedBefore && in.Key == "" && queued != nil && a.acceptedWithNoKey(r.Key) {
-		return outcomeOf(nil, queued, nil) // it may be the same caller
-	} else if err != nil {
-		return nil, err
-	}
-	receipt, queued, err := a.await(ctx, r, e, until)
-	if receipt != nil && errors.Is(err, client.ErrReplayed) && a.claimDecides(r.Key, receipt.ID) {
-		err = nil
-	}
-	return outcomeOf(receipt, queued, err)
+	return out, err
 }
 
-func (a *Agent) enqueueAcceptance(r *request, key string) (*entry, error) {
-	defer a.accepting.lock(r.Key)()
-	defer a.binding.lock(key)()
-	if err := a.claim(r.Key, key); err != nil {
-		return nil, err
+func acceptanceOf(m *client.Member, offerJSON []byte, key string) (client.Request, error) {
+	offer, err := deal.ParseOffer(offerJSON)
+	if err != nil {
+		return client.Request{}, err
 	}
-	return a.enqueue(r)
+	return offer.Request(m, key)
 }

@@ -3,12 +3,12 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"reflect"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -31,11 +31,6 @@ const (
 	waitPlaces = 128
 	asideAfter = time.Second
 
-	keyHeader = "Idempotency-Key"
-	maxKey    = 255
-	// reservedKeys begins the references under which package deal saves.
-	reservedKeys = "sealed/"
-
 	jsonType  = "application/json"
 	bytesType = "application/octet-stream"
 )
@@ -44,6 +39,7 @@ func (a *Agent) handler() http.Handler {
 	mux := http.NewServeMux()
 	api := humago.New(mux, apiConfig())
 	a.routeTrades(api)
+	a.routeOutbox(api)
 	a.routeDeals(api)
 	a.routeReads(api)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -83,11 +79,13 @@ type holdingKey struct{}
 
 // stepAside has a caller that waits long for a queued request leave its places to new ones. It returns once that is so, or the
 // wait is over. If too many wait already, and the ledger is stalled, it ends the wait, and the caller is told that its request is queued.
-func stepAside(ctx context.Context, done <-chan struct{}, stalled func() bool, endWait func()) {
-	held := ctx.Value(holdingKey{}).(*holding)
-	for {
+func stepAside(ctx context.Context, j *job, stalled func() bool, endWait func()) {
+	held, limited := ctx.Value(holdingKey{}).(*holding)
+	for limited && held.limiter != held.waiting {
 		select {
-		case <-done:
+		case <-j.done:
+			return
+		case <-j.blocked:
 			return
 		case <-ctx.Done():
 			return
@@ -145,22 +143,7 @@ func (a *Agent) check(r *http.Request) error {
 			return client.ErrMalformed.Errorf("the parameter %q is empty, or given twice", name)
 		}
 	}
-	keys := r.Header.Values(keyHeader)
-	for _, key := range keys {
-		if len(keys) > 1 {
-			return client.ErrMalformed.Errorf("give one %s", keyHeader)
-		} else if err := checkKey(key); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func checkKey(key string) error {
-	if key == "" || len(key) > maxKey || !utf8.ValidString(key) || strings.HasPrefix(key, reservedKeys) {
-		return client.ErrMalformed.Errorf("give one %s, of 1 to %d bytes of UTF-8, that does not begin with %q", keyHeader, maxKey, reservedKeys)
-	}
-	return nil
+	return checkKeyHeader(r)
 }
 
 func refuse(w http.ResponseWriter, err error) {
@@ -198,6 +181,18 @@ func unqueued[In, Out any](a *Agent, handle func(context.Context, *In) (*Out, er
 		out, err := handle(ctx, in)
 		return out, a.unlessAwaitingDecree(before, err)
 	}
+}
+
+// unlessAwaitingDecree has a caller repeat its request while the member's new key is not admitted yet, which is no fault of the request.
+// It goes by the roster from before the call that failed, since the decree may have come between the refusal and now.
+func (a *Agent) unlessAwaitingDecree(before *client.Roster, err error) error {
+	if !errors.Is(err, client.ErrUnknownMember) || len(a.member.Addresses()) == 1 {
+		return err
+	}
+	if _, admitted := before.ByKey(a.member.Address().Sign); admitted {
+		return err
+	}
+	return client.ErrUnavailable.Errorf("the member's new key is not admitted yet (%v)", err)
 }
 
 // jsonOf describes a body that Huma cannot see the type of.

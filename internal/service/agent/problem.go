@@ -15,11 +15,11 @@ import (
 
 // The codes that the agent adds to the SDK's.
 const (
-	errBadToken  client.Code = "bad_token"  // the caller lacks the agent's token
-	errNotFound  client.Code = "not_found"  // no such operation, or no such entry in the outbox
-	errInDoubt   client.Code = "in_doubt"   // an entry cannot be withdrawn, since it may have been sent
-	errWithdrawn client.Code = "withdrawn"  // an entry was withdrawn while its caller waited
-	errDamaged               = code.Damaged // also for one of the agent's own files
+	errBadToken client.Code = "bad_token"  // the caller lacks the agent's token
+	errNotFound client.Code = "not_found"  // no such operation, or no such entry in the outbox
+	errInDoubt  client.Code = "in_doubt"   // a withdrawal waits for the ledger
+	errTooLate  client.Code = "too_late"   // an order was saved before it could be withdrawn
+	errDamaged              = code.Damaged // also for one of the agent's own files
 )
 
 // statuses gives each code's HTTP status. Any other is 503, since its cause lies with the ledger and may pass.
@@ -29,9 +29,13 @@ var statuses = map[client.Code]int{
 	code.NotAuthorized:  http.StatusForbidden,
 	code.UnknownID:      http.StatusNotFound,
 	errNotFound:         http.StatusNotFound,
-	code.Replayed:       http.StatusConflict,
+	code.Replayed:       http.StatusUnprocessableEntity, // the Idempotency-Key draft keeps 409 for "try again"
 	errInDoubt:          http.StatusConflict,
-	errWithdrawn:        http.StatusConflict,
+	errTooLate:          http.StatusUnprocessableEntity,
+	code.Ended:          http.StatusGone,
+	code.LostKey:        http.StatusUnprocessableEntity,
+	code.TooEarly:       http.StatusUnprocessableEntity,
+	code.NeedsUpgrade:   http.StatusInternalServerError,
 	code.WrittenOff:     http.StatusGone,
 	code.TooLarge:       http.StatusRequestEntityTooLarge,
 	code.UnknownMember:  http.StatusUnprocessableEntity,
@@ -52,7 +56,7 @@ var statuses = map[client.Code]int{
 type Problem struct {
 	Code    client.Code `json:"code" doc:"The error's stable name."`
 	Message string      `json:"message" doc:"For people. It may change."`
-	SavedAs *client.ID  `json:"saved_as,omitempty" doc:"The ID of a trade that is on the ledger in spite of the error."`
+	SavedAs *client.ID  `json:"saved_as,omitempty" doc:"The trade that the key has on the ledger. An error that names one is final."`
 }
 
 func (p *Problem) Error() string { return string(p.Code) + ": " + p.Message }

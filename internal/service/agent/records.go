@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,12 +96,4 @@ func (r records) read(name string, value any) error {
 		return errDamaged.Errorf("%s fails its checksum", r.path(name))
 	}
 	return nil
-}
-
-func (r records) remove(name string) error {
-	err := os.Remove(r.path(name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return plain.SyncDir(r.dir)
 }

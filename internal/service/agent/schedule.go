@@ -3,8 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -31,14 +29,14 @@ type schedule struct {
 	running  sync.WaitGroup
 	sending  *semaphore.Weighted
 	changed  chan struct{} // wakes drain
-	backlog  []*entry      // in the order of their next attempts
+	backlog  []*job        // in the order of their next attempts
 	first    int           // the first attempts that are running
 	retries  int           // the backlog's attempts that are running
 	failures int           // the attempts that have failed since the last receipt
 	served   bool          // some attempt has had a receipt since the start
 }
 
-// start must come before add. Whatever is not saved when stop is called stays on disk.
+// start must come before track. Whatever is not saved when stop is called stays on disk.
 func (q *queue) start() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	q.ctx, q.sending, q.changed = ctx, semaphore.NewWeighted(maxSending), make(chan struct{}, 1)
@@ -58,29 +56,31 @@ func (s *schedule) wake() {
 	}
 }
 
-// admit gives a new entry its first attempt. During an outage only one runs at a time, or they would all arrive as it ends.
-func (q *queue) admit(e *entry) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.failures > 0 && q.first > 0 || q.first >= maxSending || e.withdrawals > 0 || q.ctx.Err() != nil {
-		e.newUntil = time.Now().Add(firstAttemptTimeout)
-		q.backlog = append(q.backlog, e)
+// admit gives a new job its first attempt. During an outage only one runs at a time, or they would all arrive as it ends. The caller holds mu.
+func (q *queue) admit(j *job) {
+	if q.failures > 0 && q.first > 0 || q.first >= maxSending || q.ctx.Err() != nil {
+		j.newUntil = time.Now().Add(firstAttemptTimeout)
+		q.backlog = append(q.backlog, j)
 		q.wake()
 		return
 	}
-	q.launch(e, firstAttemptTimeout, &q.first)
+	q.launch(j, firstAttemptTimeout, &q.first)
 }
 
-// launchNew gives their first attempts to the entries that admit has lately put off, while the ledger serves. The caller holds mu.
+// launchNew gives their first attempts to the jobs that admit has lately put off, while the ledger serves. The caller holds mu.
 func (q *queue) launchNew() {
 	for now := time.Now(); q.failures == 0 && q.first < maxSending && q.ctx.Err() == nil; {
-		i := slices.IndexFunc(q.backlog, func(e *entry) bool { return now.Before(e.newUntil) && e.withdrawals == 0 })
+		i := slices.IndexFunc(q.backlog, func(j *job) bool { return now.Before(j.newUntil) })
 		if i < 0 {
 			return
 		}
 		q.launch(q.backlog[i], firstAttemptTimeout, &q.first)
 		q.backlog = slices.Delete(q.backlog, i, i+1)
 	}
+}
+
+func (s *schedule) leaveBacklog(j *job) {
+	s.backlog = slices.DeleteFunc(s.backlog, func(other *job) bool { return other == j })
 }
 
 // stalled reports whether an attempt has failed since the last receipt.
@@ -94,7 +94,7 @@ func (q *queue) stalled() bool {
 func (q *queue) drain() {
 	for q.ctx.Err() == nil {
 		q.mu.Lock()
-		idle, failures := q.next() < 0, q.failures
+		idle, failures := !q.mayRetry(), q.failures
 		q.mu.Unlock()
 		if idle {
 			select {
@@ -115,129 +115,91 @@ func (q *queue) drain() {
 	}
 }
 
-// next returns the place in the backlog of the entry to attempt, or -1. Unless the ledger is known to serve, one attempt probes for all.
-func (s *schedule) next() int {
-	if s.retries >= maxSending/2 || s.retries > 0 && (s.failures > 0 || !s.served) {
-		return -1
-	}
-	return slices.IndexFunc(s.backlog, func(e *entry) bool { return e.withdrawals == 0 })
+// mayRetry reports whether the backlog's first job may be attempted. Unless the ledger is known to serve, one attempt probes for all.
+func (s *schedule) mayRetry() bool {
+	probing := s.retries > 0 && (s.failures > 0 || !s.served)
+	return len(s.backlog) > 0 && s.retries < maxSending/2 && !probing
 }
 
 func (q *queue) retryNext() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if i := q.next(); i >= 0 {
-		q.launch(q.backlog[i], callTimeout, &q.retries)
-		q.backlog = slices.Delete(q.backlog, i, i+1)
+	if q.mayRetry() {
+		q.launch(q.backlog[0], callTimeout, &q.retries)
+		q.backlog = slices.Delete(q.backlog, 0, 1)
 	}
 }
 
 // launch starts an attempt, and counts it while it runs. The caller holds mu.
-func (q *queue) launch(e *entry, timeout time.Duration, count *int) {
+func (q *queue) launch(j *job, timeout time.Duration, count *int) {
 	ctx, cancel := context.WithTimeout(q.ctx, timeout)
-	ended := make(chan struct{})
-	e.interrupt = func() {
-		cancel()
-		<-ended
-	}
+	j.cancel, j.newUntil = cancel, time.Time{}
 	*count++
-	e.newUntil = time.Time{}
 	q.running.Go(func() {
-		defer close(ended)
 		defer cancel()
-		setback := q.attempt(ctx, e)
+		r := q.attempt(ctx, j)
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		*count--
-		e.interrupt = nil
-		if setback != nil {
-			q.backlog = append(q.backlog, e)
-		}
-		if setback != nil && ctx.Err() != context.Canceled {
-			q.noteFailure(e, setback)
-		}
+		j.cancel = nil
+		q.noteResult(j, r)
 		q.launchNew()
 		q.wake()
 	})
 }
 
-func (q *queue) noteFailure(e *entry, setback error) {
+func (q *queue) attempt(ctx context.Context, j *job) (r result) {
+	if q.sending.Acquire(ctx, 1) != nil {
+		return result{err: client.ErrUnavailable.Errorf("earlier trades are still waiting for the ledger")}
+	}
+	defer q.sending.Release(1)
+	r.receipt, r.repeated, r.err = q.sender.send(ctx, j.entry)
+	return r
+}
+
+// noteResult ends a job, or returns it to the backlog. The caller holds mu.
+func (q *queue) noteResult(j *job, r result) {
+	switch {
+	case r.receipt != nil:
+		if q.failures > 0 {
+			q.log.Info("the ledger is saving again", "queued", len(q.backlog))
+		}
+		q.failures, q.served, q.blockage = 0, true, nil
+		q.finish(j, r)
+	case errors.Is(r.err, client.ErrNotQueued):
+		q.finish(j, r)
+	case j.replaced:
+		q.finish(j, result{err: client.ErrNotQueued})
+	case client.IsRefusal(r.err):
+		q.log.Warn("a trade was refused", "ticket", ticketOf(j.entry.Key), "code", client.CodeOf(r.err))
+		q.finish(j, r)
+	default:
+		q.backlog = append(q.backlog, j)
+		if q.ctx.Err() == nil {
+			q.noteSetback(j, r.err)
+		}
+	}
+}
+
+func (q *queue) noteSetback(j *job, setback error) {
 	if q.failures == 0 {
 		q.log.Warn("trades are waiting in the outbox", "error", setback)
 	}
 	q.failures++
-	e.Error = problemOf(setback)
-}
-
-// suspend ends an entry's running attempt, and starts no other until resume is called.
-func (q *queue) suspend(e *entry) (resume func()) {
-	q.mu.Lock()
-	e.withdrawals++
-	interrupt := e.interrupt
-	q.mu.Unlock()
-	if interrupt != nil {
-		interrupt()
+	j.setback = setback
+	if !blocks(setback) {
+		return
 	}
-	return func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		e.withdrawals--
-		q.wake()
+	q.blockage = setback
+	select {
+	case <-j.blocked:
+	default:
+		close(j.blocked)
 	}
 }
 
-// attempt gives an entry its outcome, or else returns why it must be tried again.
-func (q *queue) attempt(ctx context.Context, e *entry) (setback error) {
-	if q.sending.Acquire(ctx, 1) != nil {
-		return client.ErrUnavailable.Errorf("earlier trades are still waiting for the ledger")
-	}
-	defer q.sending.Release(1)
-	var r request
-	err := q.load(e.Ticket, &r)
-	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
-		return q.fail(e, nil, nil, err)
-	} else if err != nil {
-		return err
-	}
-	receipt, err := q.sender.send(ctx, &r)
-	switch {
-	case err == nil, receipt != nil && errors.Is(err, client.ErrReplayed) && r.Kind != kindTrade: // an offer that was accepted before
-		q.finish(e, receipt, err)
-		return nil
-	case client.IsFinal(err), errors.Is(err, errDamaged): // no further attempt mends damage, and its entry stays in doubt
-		return q.fail(e, r.Body, receipt, err)
-	}
-	return err
-}
-
-// finish removes a saved entry. That need not be durable, since another attempt would get the same receipt.
-func (q *queue) finish(e *entry, receipt *client.Receipt, err error) {
-	defer q.lockFile(e.Ticket)()
-	_ = os.Remove(q.files.path(e.Ticket))
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	delete(q.entries, e.Ticket)
-	if q.failures > 0 {
-		q.log.Info("the ledger is saving again", "queued", len(q.backlog))
-	}
-	q.failures, q.served = 0, true
-	e.settle(receipt, err)
-}
-
-// fail records a refusal durably before anyone hears of it, so that no restart sends what a caller has given up.
-func (q *queue) fail(e *entry, body []byte, receipt *client.Receipt, refusal error) (setback error) {
-	defer q.lockFile(e.Ticket)()
-	q.mu.Lock()
-	r := request{OutboxEntry: e.OutboxEntry, Body: body}
-	q.mu.Unlock()
-	r.State, r.Error = stateFailed, problemWith(receipt, refusal)
-	if err := q.files.replace(e.Ticket, r); err != nil {
-		return err
-	}
-	q.log.Warn("a trade was refused", "ticket", e.Ticket, "code", r.Error.Code)
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	e.State, e.Error = r.State, r.Error
-	e.settle(receipt, refusal)
-	return nil
+// blocks reports whether an error says that the profile can save nothing until somebody mends it.
+func blocks(err error) bool {
+	c := client.CodeOf(err)
+	return c == client.ErrBadConfig || c == client.ErrNeedsUpgrade || c == client.ErrTooOld
 }

@@ -5,20 +5,11 @@ import (
 	"errors"
 	"net/http"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/base/code"
-)
-
-const (
-	outboxPath = "/v1/outbox"
-	// kindTrade is the kind of an entry that accepts no offer.
-	kindTrade = "trade"
 )
 
 // Receipt describes the JSON of a client.Receipt.
@@ -34,14 +25,18 @@ type Receipt struct {
 	Committee []byte    `json:"committee"`
 }
 
-// Saving holds the parameters of the operations that save.
-type Saving struct {
-	Key  string `header:"Idempotency-Key" doc:"Your name for the request, such as an order number. A repeat under it gets the first receipt."`
-	Wait int    `query:"wait" default:"15" minimum:"0" maximum:"300" doc:"Seconds to wait for the receipt, before answering 202."`
+// Waiting holds the parameter of the operations that wait for the ledger.
+type Waiting struct {
+	Wait int `query:"wait" default:"15" minimum:"0" maximum:"300" doc:"Seconds to wait for the ledger's answer. The request stays queued after that."`
 }
 
 // until returns the end of a wait that begins now.
-func (s Saving) until() time.Time { return time.Now().Add(time.Duration(s.Wait) * time.Second) }
+func (w Waiting) until() time.Time { return time.Now().Add(time.Duration(w.Wait) * time.Second) }
+
+// Keyed holds the parameter of the operations that could be made twice without it.
+type Keyed struct {
+	Key string `header:"Idempotency-Key" required:"true" doc:"Your name for this one order, best dated by when you made it, as in at:2027-06-01T12:00:00Z/order-17. A repeat under it gets the first answer."`
+}
 
 // An outcome is a receipt, or the entry of a request that is still queued.
 type outcome struct {
@@ -62,221 +57,135 @@ func (a *Agent) routeTrades(api huma.API) {
 	route(api, "POST /v1/trades", huma.Operation{
 		OperationID: "save", Summary: "Save the body, of 1 to 65,536 bytes, as a trade", MaxBodyBytes: client.MaxBody, Responses: outcomes(api),
 	}, a.save)
-	route(api, "GET "+outboxPath, huma.Operation{
-		OperationID: "list-outbox", Summary: "List what is not saved yet, and what has failed while no caller waited",
-	}, a.listOutbox)
-	route(api, "DELETE "+outboxPath+"/{ticket}", huma.Operation{
-		OperationID: "withdraw", Summary: "Remove an entry that has failed, or of which nothing has been sent",
-	}, a.withdraw)
 }
 
 type saveInput struct {
-	Saving
+	Keyed
+	Waiting
 	To       string `query:"to" required:"true" maxLength:"255" doc:"The counterparty's name on the roster."`
 	Encoding string `header:"Content-Encoding" doc:"The body is saved as it comes, so a compressed one is refused."`
 	RawBody  []byte
 }
 
-func (a *Agent) save(ctx context.Context, in *saveInput) (_ *outcome, err error) {
-	r := &request{OutboxEntry: OutboxEntry{Key: in.Key, Kind: kindTrade, To: in.To}, Body: in.RawBody, Keyless: in.Key == "", Strict: true}
-	if r.Keyless {
-		r.Key, err = a.chooseKey(r)
+func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
+	r := client.Request{Reference: in.Key, To: in.To, Body: in.RawBody}
+	if compression.MatchString(in.Encoding) {
+		return a.lookUpOr(ctx, r, client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", in.Encoding))
 	}
-	if err == nil {
-		err = a.checkEncoding(ctx, r, in.Encoding, in.until())
-	}
-	if err != nil {
-		return nil, err
-	}
-	if r.Keyless {
-		a.deliveries.owe(ctx, r)
-	}
-	e, err := a.enqueueTrade(r)
-	if err != nil {
-		return nil, err
-	}
-	receipt, queued, err := a.await(ctx, r, e, in.until())
-	if r.Keyless && queued != nil {
-		a.noteUnanswered(r.content(), r.Key)
-	} else if !r.Keyless && (receipt != nil || client.IsFinal(err)) {
-		a.noteAnswered(r)
-	}
-	return outcomeOf(receipt, queued, err)
+	return a.place(ctx, r, in.until())
 }
 
 // compression matches a Content-Encoding that names one. Some libraries name their charset in that header, or say "binary".
 var compression = regexp.MustCompile(`(?i)zip|deflate|compress|zlib|zstd|lz|xz|snappy|brotli|\b(br|dcb|dcz)\b`)
 
-// checkEncoding refuses a compressed body, unless its key has a trade already.
-func (a *Agent) checkEncoding(ctx context.Context, r *request, encoding string, until time.Time) error {
-	if !compression.MatchString(encoding) || a.queue.waits(a.referenceOf(r.Key)) {
-		return nil
-	}
-	if !r.Keyless {
-		ctx, cancel := context.WithTimeout(ctx, lookupTime(until))
-		defer cancel()
-		if unsent, err := a.provenUnsent(ctx, r); !unsent {
-			return err
-		}
-	}
-	return client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", encoding)
-}
-
-func (a *Agent) enqueueTrade(r *request) (*entry, error) {
-	defer a.accepting.lock(client.Spellings(r.Key)[0])()
-	r.Key = a.referenceOf(r.Key)
-	return a.enqueue(r)
-}
-
-// enqueue returns a request's entry, or nil if its key's trade is to be answered for without one.
-func (a *Agent) enqueue(r *request) (*entry, error) {
-	if fate, _ := a.outbox.Fate(r.Key); fate == client.Saved {
-		return nil, nil
-	}
-	e, err := a.queue.add(r)
-	if err != nil && !client.IsFinal(err) && a.mayBeSaved(r.Key) {
-		return nil, nil // the queue has no room, but to say so would be to say that nothing was sent
-	}
-	return e, err
-}
-
-// leastLookup is the time that fetching a saved trade's receipt gets, however short the caller's wait.
+// leastLookup is the time that asking the ledger about a key gets, however short the caller's wait.
 const leastLookup = 3 * time.Second
 
-func lookupTime(until time.Time) time.Duration {
-	return min(max(time.Until(until), leastLookup), callTimeout)
+// place queues a request, and returns its receipt, or its entry if it still waits at the end of the caller's wait.
+func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*outcome, error) {
+	if err := a.checkBlockage(ctx, r); err != nil {
+		return nil, err
+	}
+	for {
+		entry, err := a.add(ctx, r)
+		behindWithdrawal := err != nil && entry.Withdrawal
+		if err != nil && !behindWithdrawal {
+			return a.lookUpOr(ctx, r, err)
+		}
+		result := a.await(ctx, a.queue.track(entry), until)
+		switch {
+		case result == nil && behindWithdrawal:
+			return nil, errInDoubt.Errorf("this order is being withdrawn, and the ledger has not answered yet; repeat the request later for the outcome")
+		case result == nil:
+			return a.stillQueued(entry)
+		case behindWithdrawal || errors.Is(result.err, client.ErrNotQueued):
+			continue // only the ledger can say what has become of the key
+		case result.err != nil:
+			a.discard(ctx, entry.Key)
+		}
+		return outcomeOf(*result)
+	}
 }
 
-// await returns the receipt of a request that enqueue took, or its entry if it is still queued after the wait.
-func (a *Agent) await(ctx context.Context, r *request, e *entry, until time.Time) (*client.Receipt, *OutboxEntry, error) {
-	if e == nil {
-		receipt, err := a.repeat(ctx, r, lookupTime(until))
-		return receipt, nil, err
-	}
+func (a *Agent) add(ctx context.Context, r client.Request) (client.Queued, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return a.outbox.Add(ctx, r)
+}
+
+// discard removes a failure that its caller is about to hear of.
+func (a *Agent) discard(ctx context.Context, key string) {
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
+	_ = a.outbox.Discard(ctx, key) // or else it stays listed
+}
+
+func (a *Agent) await(ctx context.Context, j *job, until time.Time) *result {
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	stepAside(ctx, e.done, a.queue.stalled, cancel)
-	return a.queue.await(ctx, e)
+	stepAside(ctx, j, a.queue.stalled, cancel)
+	return j.await(ctx)
 }
 
-// repeat answers a request whose key's trade is saved, or may be. If the receipt is out of reach, the error still names the trade.
-func (a *Agent) repeat(ctx context.Context, r *request, timeout time.Duration) (*client.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	receipt, err := a.send(ctx, r)
-	if receipt != nil {
-		a.queue.dropFailed(fingerprint(r.Key), (*entry).damaged)
+// checkBlockage keeps new requests out of a queue that cannot drain until somebody mends the profile. It asks again
+// each time, since that may have been done.
+func (a *Agent) checkBlockage(ctx context.Context, r client.Request) error {
+	if a.queue.blockedBy() == nil {
+		return nil
 	}
-	order, _, unparsed := r.order()
-	if receipt != nil || unparsed != nil || client.IsFinal(err) {
-		return receipt, err
+	_, err := a.lookUpRequest(ctx, r)
+	if blocks(err) {
+		return err
+	} else if err == nil || errors.Is(err, client.ErrUnknownID) {
+		a.queue.unblock()
 	}
-	if id, saved := a.outbox.SavedAs(order); saved {
-		p := *problemOf(err)
-		p.SavedAs = &id
+	return nil
+}
+
+// stillQueued answers 202 only for a request that the agent can be expected to save.
+func (a *Agent) stillQueued(entry client.Queued) (*outcome, error) {
+	if blockage := a.queue.blockedBy(); blockage != nil {
+		p := *problemOf(blockage)
+		p.Message += "; the request stays queued until that is mended"
 		return nil, &p
-	} else if err != nil && problemOf(err).Code == code.NoRoom {
-		err = client.ErrUnavailable.Errorf("the trade may be saved, and the agent has no room to find out (%v)", err)
 	}
-	return receipt, err
+	return &outcome{Status: http.StatusAccepted, Body: a.describe(entry)}, nil
 }
 
-func outcomeOf(receipt *client.Receipt, queued *OutboxEntry, err error) (*outcome, error) {
-	switch {
-	case err != nil:
-		return nil, problemWith(receipt, err)
-	case queued != nil:
-		return &outcome{Status: http.StatusAccepted, Body: queued}, nil
-	}
-	return &outcome{http.StatusOK, receipt.Repeated, receipt}, nil
-}
-
-func (a *Agent) send(ctx context.Context, r *request) (*client.Receipt, error) {
-	before := a.Roster()
-	receipt, err := a.sendByOutbox(ctx, r)
-	if receipt == nil {
-		err = a.unlessAwaitingDecree(before, err)
-	}
-	return receipt, err
-}
-
-// unlessAwaitingDecree has a request wait while the member's new key is not admitted yet, which is no fault of the request.
-// It goes by the roster from before the call that failed, since the decree may have come between the refusal and now.
-func (a *Agent) unlessAwaitingDecree(before *client.Roster, err error) error {
-	if !errors.Is(err, client.ErrUnknownMember) || len(a.member.Addresses()) == 1 {
+func (a *Agent) lookUpRequest(ctx context.Context, r client.Request) (*client.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
+	var receipt *client.Receipt
+	err := a.upgrader.around(ctx, func() (err error) {
+		receipt, err = a.outbox.Outcome(ctx, r)
 		return err
-	}
-	if _, admitted := before.ByKey(a.member.Address().Sign); admitted {
-		return err
-	}
-	return client.ErrUnavailable.Errorf("the member's new key is not admitted yet (%v)", err)
-}
-
-func (a *Agent) sendByOutbox(ctx context.Context, r *request) (*client.Receipt, error) {
-	order, offer, err := r.order()
-	if err != nil {
-		return nil, err
-	} else if offer != nil {
-		return deal.AcceptAs(ctx, a.outbox, offer, r.Caller)
-	}
-	receipt, _, err := a.outbox.SubmitOrRepeat(ctx, order)
-	if !r.Strict && receipt == nil && client.IsFinal(err) && errors.Is(err, client.ErrMalformed) {
-		order.Typed = false // no other spelling has a trade, and e4252846 took any
-		receipt, _, err = a.outbox.SubmitOrRepeat(ctx, order)
-	}
-	return receipt, err
-}
-
-// order returns what a request asks of the outbox, and the offer that it accepts, if any.
-func (r *request) order() (client.Order, *deal.Offer, error) {
-	if r.Kind == kindTrade {
-		return client.Order{Reference: r.Key, Typed: true, To: r.To, Body: func(_, _ client.Address) ([]byte, error) { return r.Body, nil }}, nil, nil
-	}
-	offer, err := deal.ParseOffer(r.Body)
-	if err != nil {
-		return client.Order{}, nil, err
-	}
-	return offer.Order(r.Caller), offer, nil
-}
-
-func (a *Agent) mayBeSaved(key string) bool {
-	fate, _ := a.outbox.Fate(a.outbox.Spelling(key))
-	return fate != client.Unsent
-}
-
-func (a *Agent) provenUnsent(ctx context.Context, r *request) (bool, error) {
-	order, _, err := r.order()
-	if err != nil {
-		return false, err
-	}
-	fate, err := a.outbox.LearnFate(ctx, order)
-	return fate == client.Unsent, err
-}
-
-// An Outbox lists entries, the oldest first.
-type Outbox struct {
-	Entries []OutboxEntry `json:"entries" nullable:"false"`
-}
-
-func (a *Agent) listOutbox(context.Context, *struct{}) (*reply[Outbox], error) {
-	entries := slices.DeleteFunc(a.queue.list(), func(e OutboxEntry) bool {
-		return e.State == stateFailed && a.queue.dropFailed(e.Ticket, a.superseded)
 	})
-	a.noteListed(entries)
-	return &reply[Outbox]{Outbox{entries}}, nil
+	return receipt, err
 }
 
-// superseded reports whether a refusal left an entry's key free, and a corrected request has been saved under it since.
-func (a *Agent) superseded(e *entry) bool {
-	fate, _ := a.outbox.Fate(a.outbox.Spelling(e.Key))
-	return fate == client.Saved && e.Error != nil && e.Error.SavedAs == nil && e.Error.Code != code.Replayed && !e.damaged()
+// lookUpOr answers a request that cannot be queued. If its key has a trade already, that is the answer, and otherwise the refusal.
+func (a *Agent) lookUpOr(ctx context.Context, r client.Request, refusal error) (*outcome, error) {
+	if errors.Is(refusal, client.ErrTooEarly) {
+		return nil, refusal
+	}
+	receipt, err := a.lookUpRequest(ctx, r)
+	if receipt == nil {
+		return nil, refusal
+	}
+	return outcomeOf(result{receipt, true, err})
 }
 
-type ticketInput struct {
-	Ticket string `path:"ticket"`
+func outcomeOf(r result) (*outcome, error) {
+	if r.err != nil {
+		return nil, problemWith(r.receipt, r.err)
+	}
+	return &outcome{http.StatusOK, r.repeated, r.receipt}, nil
 }
 
-func (a *Agent) withdraw(ctx context.Context, in *ticketInput) (*struct{}, error) {
-	a.queue.dropFailed(in.Ticket, a.superseded)
-	return nil, a.queue.withdraw(ctx, in.Ticket)
+func (a *Agent) send(ctx context.Context, entry client.Queued) (receipt *client.Receipt, repeated bool, err error) {
+	err = a.upgrader.around(ctx, func() (err error) {
+		receipt, repeated, err = a.outbox.Send(ctx, entry)
+		return err
+	})
+	return receipt, repeated, err
 }

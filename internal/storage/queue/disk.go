@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -33,6 +34,14 @@ type File interface {
 	Truncate(size int64) error
 	Sync() error
 }
+
+// IsFull reports whether an error says that the disk has no room.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+// IsDenied reports whether an error says that this user may not write the file.
+func IsDenied(err error) bool { return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) }
 
 // FileName is the name of the queue's file in its folder.
 const FileName = "queue"

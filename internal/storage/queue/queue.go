@@ -48,7 +48,7 @@ type call struct {
 // Do returns when the context ends, however slow the disk is. The function may then have run, or be running.
 func Do[T any](ctx context.Context, l *Log, run func(*Tx) (T, error)) (T, error) {
 	var result T
-	done := l.Start(ctx, func(tx *Tx) (err error) {
+	done := l.start(ctx, func(tx *Tx) (err error) {
 		result, err = run(tx)
 		return err
 	})
@@ -60,8 +60,7 @@ func Do[T any](ctx context.Context, l *Log, run func(*Tx) (T, error)) (T, error)
 	}
 }
 
-// Start is Do for a function that must run though its caller may not wait. It is dropped only if the context ends before its turn.
-func (l *Log) Start(ctx context.Context, run func(*Tx) error) <-chan error {
+func (l *Log) start(ctx context.Context, run func(*Tx) error) <-chan error {
 	c := &call{ctx: ctx, run: run, done: make(chan error, 1)}
 	l.mu.Lock()
 	defer l.mu.Unlock()

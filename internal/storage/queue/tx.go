@@ -168,6 +168,9 @@ func (tx *Tx) Sync() error {
 	return nil
 }
 
+// Barrier makes every earlier change durable before any later one. Unlike Sync, it is not shared with other calls.
+func (tx *Tx) Barrier() error { return tx.file.Sync() }
+
 func (x *index) remember(p *place) {
 	x.live[p.Key] = p
 	x.bytes += p.size

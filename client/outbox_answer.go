@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/queue"
+)
+
+// An answer is what one attempt at an entry has given.
+type answer struct {
+	receipt  *Receipt
+	repeated bool
+	err      error
+}
+
+// refusalCodes blame the order or its parties, so that no wait for the ledger mends them. Such an order is not kept, or
+// it would be saved months later, when a name is admitted or a date comes, and its owner has long traded by other means.
+var refusalCodes = []Code{
+	code.Malformed, code.TooLarge, code.UnknownMember, code.LostKey, code.TooEarly,
+	code.BadOffer, code.ExpiredOffer, code.ForeignOffer, code.Damaged,
+}
+
+// setupCodes say that this profile can save nothing until somebody mends it or upgrades the ledger.
+var setupCodes = []Code{code.BadConfig, code.NeedsUpgrade, code.OldLedger, code.TooOld}
+
+func hasCode(err error, codes []Code) bool {
+	_, pending := errors.AsType[*PendingError](err)
+	return !pending && slices.Contains(codes, code.Of(err))
+}
+
+// IsRefusal reports whether an error with no receipt has taken its order out of an outbox, because waiting would not mend it.
+// A refusal claims nothing about the ledger, so the caller may mend the order and give the same key again.
+func IsRefusal(err error) bool { return hasCode(err, refusalCodes) }
+
+// A disposal is what becomes of an entry after an attempt.
+type disposal uint8
+
+const (
+	keepWaiting   disposal = iota // it stays, and is sent again
+	eraseAnswered                 // it is erased; if a power cut undoes that, the ledger gives the same answer again
+	eraseRefused                  // it is erased durably, since another attempt might save it
+	markFailed                    // it loses its body, and stays for List to show
+)
+
+// facts are all that a disposal depends on.
+type facts struct {
+	receipt    bool
+	err        error
+	watched    bool // as in entry
+	withdrawal bool // likewise
+	broughtNow bool // the call that gets this answer has itself queued the entry
+}
+
+func disposalOf(f facts) disposal {
+	switch {
+	case f.err == nil && f.watched && f.withdrawal:
+		return markFailed
+	case f.err == nil:
+		return eraseAnswered
+	case f.watched && (f.receipt || IsRefusal(f.err)):
+		return markFailed
+	case f.receipt:
+		return eraseAnswered
+	case IsRefusal(f.err), f.broughtNow && hasCode(f.err, setupCodes):
+		return eraseRefused
+	}
+	return keepWaiting
+}
+
+const (
+	// maxEraseWait is the longest that an answer waits for its entry to be erased.
+	maxEraseWait = 2 * time.Second
+	// maxEraseTime is how long that erasure waits for the lock. If it gives up, Flush erases the entry.
+	maxEraseTime = time.Minute
+)
+
+// conclude disposes of an entry, and returns the answer for its caller. An entry that has been replaced meanwhile is left alone.
+func (o *Outbox) conclude(ctx context.Context, e *entry, next disposal, a answer) (_ *Receipt, repeated bool, _ error) {
+	switch next {
+	case eraseAnswered:
+		o.erase(ctx, e)
+	case eraseRefused, markFailed:
+		// A refusal is durable before anyone hears of it, so that no restart sends what a caller has given up.
+		if err := o.recordRefusal(ctx, e, next, a); err != nil && a.receipt == nil {
+			unrecorded := code.Unavailable.Errorf("the order was refused (%v), but stays in the outbox, which could not record that (%v); repeat it", a.err, err)
+			return nil, false, unrecorded
+		}
+	}
+	return a.receipt, a.repeated, a.err
+}
+
+func (o *Outbox) erase(ctx context.Context, e *entry) {
+	erasing, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxEraseTime)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer cancel()
+		_, _ = queue.Do(erasing, o.log, func(tx *queue.Tx) (any, error) { return nil, tx.Erase(e.record) }) // or else Flush does
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(maxEraseWait):
+	}
+}
+
+func (o *Outbox) recordRefusal(ctx context.Context, e *entry, next disposal, a answer) error {
+	_, err := transact(ctx, o, func(tx *queue.Tx) (*entry, error) {
+		r, ok := tx.Get(e.key)
+		if !ok {
+			return nil, tx.Sync()
+		}
+		held := o.decode(r)
+		// Add replaces an entry in order to watch it, and keeps its time.
+		watchedSince := held.Watched && !held.Withdrawal && held.Failure == nil && held.QueuedAt.Equal(e.QueuedAt) && !e.Watched
+		switch {
+		case r.ID != e.record.ID && !watchedSince:
+			return nil, tx.Sync()
+		case next == eraseRefused && !watchedSince:
+			if err := tx.Erase(r); err != nil {
+				return nil, err
+			}
+			return nil, tx.Sync()
+		}
+		held.Failure = failureOf(a, e.Withdrawal)
+		return write(tx, e.key, *held)
+	})
+	return err
+}
+
+func failureOf(a answer, withdrawal bool) *Failure {
+	if a.err == nil {
+		return &Failure{Code: code.Ended, Message: "the order was withdrawn, so its key will never have a trade", Trade: new(a.receipt.ID)}
+	}
+	c := code.Of(a.err)
+	f := &Failure{Code: c, Message: strings.TrimPrefix(a.err.Error(), string(c)+": ")}
+	if withdrawal {
+		f.Message = "the order was not withdrawn: " + f.Message
+	}
+	if a.receipt != nil {
+		f.Trade = new(a.receipt.ID)
+	}
+	return f
+}
+
+// send makes one attempt at an entry that waits.
+func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool, _ error) {
+	m := o.member
+	var a answer
+	before := m.ledger.Roster()
+	switch {
+	case e.Withdrawal:
+		a.receipt, a.err = m.Withdraw(ctx, e.key)
+	case e.bodyLost:
+		a.err = code.Damaged.Errorf("the order's record in %s fails its checksum, so its trade may be saved or not; repeat it under the same key", o.where)
+	default:
+		a.receipt, a.repeated, a.err = e.place(ctx, m, e.order(m))
+	}
+	if a.receipt == nil {
+		a.err = m.unlessChangingKeys(before, a.err)
+	}
+	return o.conclude(ctx, e, disposalOf(facts{receipt: a.receipt != nil, err: a.err, watched: e.Watched, withdrawal: e.Withdrawal}), a)
+}
+
+// unlessChangingKeys keeps a queued order from failing because the member's own key is being replaced, which is no fault of
+// the order. It goes by the roster from before the attempt, since the decree may have come between the refusal and now.
+func (m *Member) unlessChangingKeys(before *Roster, refusal error) error {
+	if !errors.Is(refusal, code.UnknownMember) {
+		return refusal
+	}
+	card, listed := before.ByKey(m.Address().Sign)
+	successor, member := m.ledger.Roster().ByName(card.Name)
+	switch {
+	case !listed && len(m.former) > 0:
+		return code.Unavailable.Errorf("the member's new key is not admitted yet (%v)", refusal)
+	case api.IsKeyReplaced(refusal), listed && member && successor.Address != card.Address:
+		return code.BadConfig.Errorf("this member's key has been replaced; start again with the profile that has the new key (%v)", refusal)
+	}
+	return refusal
+}
