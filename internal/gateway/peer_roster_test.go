@@ -75,7 +75,7 @@ func TestAGatewayTakesNoRosterFromAnotherThatWasNeverOrdered(t *testing.T) {
 		if asked := liar.asked.Load(); asked == 0 || asked > 11 {
 			t.Errorf("the other gateway was asked %d times", asked)
 		}
-		for caller, want := range []code.Code{"", code.UnknownMember} {
+		for caller, want := range []code.Code{"", code.Unavailable} { // while it lacks the roster, it calls nobody unknown
 			_, err := r.client.Roster(r.ctx, r.as(caller), new(api.RosterRequest))
 			if code.Of(err) != want {
 				t.Errorf("%s gets %v", neverOrdered.Cards[caller].Name, err)
@@ -86,6 +86,8 @@ func TestAGatewayTakesNoRosterFromAnotherThatWasNeverOrdered(t *testing.T) {
 		if kept, err := member.LoadRoster(r.roster, r.genesis); err != nil || !kept.Is(inForce.Ref()) {
 			t.Errorf("the gateway's file lacks the roster in force: %v", err)
 		}
+		_, err := r.client.Roster(r.ctx, r.as(1), new(api.RosterRequest))
+		r.want(code.UnknownMember, err)
 	})
 }
 
