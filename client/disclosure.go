@@ -23,7 +23,7 @@ type disclosureFile struct {
 	Version    int             `json:"disclosure"`
 	Receipt    json.RawMessage `json:"receipt"`
 	Committee  []byte          `json:"committee"` // the receipt's, whole, for its vault key
-	Secret     group.Scalar    `json:"secret"`    // r
+	Secret     group.Scalar    `json:"secret"`    // u, or r in the first form
 	Ciphertext []byte          `json:"ciphertext"`
 }
 
@@ -69,7 +69,7 @@ func VerifyDisclosure(g *Genesis, data []byte) (*Trade, *Receipt, error) {
 	if wire.Unmarshal(f.Committee, &c) != nil || len(c.Vault) == 0 || c.Hash() != receipt.voters.Voters().Proof.Last().Header.Next {
 		return nil, nil, code.BadDisclosure.Errorf("its committee is not the one that signed its receipt")
 	}
-	opener, err := share.NewOpener(c.Vault[0])
+	opener, err := share.NewOpener(c.Vault[0], c.AuditKey())
 	if err != nil {
 		return nil, nil, code.BadDisclosure.Errorf("%v", err)
 	}

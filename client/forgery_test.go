@@ -20,7 +20,7 @@ func (s *site) forgeRefusals(d *share.Draft, guess int) *atomic.Int32 {
 		attempts.Add(1)
 		response := new(api.ReadResponse)
 		for seat := range int(s.Size) {
-			answer := s.Forge(q, seat, readtest.CounterpartyKey(d), denial)[guess]
+			answer := s.Forge(q, seat, sharetest.CounterpartyKey(d), denial)[guess]
 			response.Answers = append(response.Answers, &api.Answer{Seat: uint32(seat), Answer: answer})
 		}
 		return response

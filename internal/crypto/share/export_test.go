@@ -2,8 +2,6 @@ package share
 
 import "tidewater.example/sealed/internal/crypto/group"
 
-var Deal = deal
-
 func (d *Draft) Salt() []byte { return d.salt[:] }
 
 // Posing returns keys that claim another address, with the secret of its read key.

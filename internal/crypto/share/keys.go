@@ -53,30 +53,34 @@ func (k *Keys) GrantKey() (group.Scalar, group.Encoded) {
 // ReaderKey returns the secret of the one-time key with which the member may
 // read a trade, if it is the author or the counterparty.
 func (k *Keys) ReaderKey(m *Commitment) (p group.Scalar, ok bool) {
-	if k.Authored(m) {
-		return k.authorKey(&m.R), true
-	}
-	if shared, ok := agree(&k.read, m.R); ok {
-		if p = counterpartyKey(shared, &m.R); newTag(&m.R, counterparty, public(&p)) == m.Readers[counterparty] {
+	shared, _ := agree(&k.read, m.R)
+	for _, party := range [...]int{author, counterparty} {
+		if p, usable := k.partyKey(m, party, shared); usable && m.tags(party, public(&p)) {
 			return p, true
 		}
 	}
 	return group.Scalar{}, false
 }
 
-// Authored reports whether a commitment has the member's tag as its author.
+// Authored reports whether a commitment has the member's tag as its author. Anyone who has the
+// member's address can put that tag on a keyed trade, so only opening it shows who signed it.
 func (k *Keys) Authored(m *Commitment) bool {
-	p := k.authorKey(&m.R)
-	return newTag(&m.R, author, public(&p)) == m.Readers[author]
+	shared, _ := agree(&k.read, m.R)
+	p, usable := k.partyKey(m, author, shared)
+	return usable && m.tags(author, public(&p))
 }
 
-func (k *Keys) authorKey(r *group.Encoded) group.Scalar {
-	return group.HashToScalar(digest.AuthorKey, k.seed[:], r[:])
+// partyKey returns the one-time key that the member would have as a party, given its read key times R.
+func (k *Keys) partyKey(m *Commitment, party int, shared group.Encoded) (p group.Scalar, usable bool) {
+	if m.Form == FirstForm && party == author {
+		return group.HashToScalar(digest.AuthorKey, k.seed[:], m.R[:]), true
+	}
+	return m.partyKey(party, shared), shared != group.Encoded{}
 }
 
-func counterpartyKey(shared group.Encoded, r *group.Encoded) group.Scalar {
-	return group.HashToScalar(digest.CounterpartyKey, shared[:], r[:])
-}
+// SeedOf returns the seed of keys, for the fixtures that make trades as earlier builds did. It
+// is no method, because the SDK exports Keys.
+func SeedOf(keys *Keys) [32]byte { return keys.seed }
 
 // public returns s·G.
 func public(s *group.Scalar) group.Encoded {
@@ -99,4 +103,11 @@ func agree(s *group.Scalar, key group.Encoded) (group.Encoded, bool) {
 func decodeKey(key group.Encoded) (group.Point, bool) {
 	p, err := key.Decode()
 	return p, err == nil && key != group.Encoded{}
+}
+
+// decodeEach gives the identity for what is no point.
+func decodeEach(encoded []group.Encoded) []group.Point {
+	points := make([]group.Point, len(encoded))
+	group.DecodeEach(encoded, points, make([]bool, len(encoded)))
+	return points
 }

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater.example/sealed/internal/crypto/group"
@@ -10,39 +11,43 @@ var generator = sync.OnceValue(func() *group.Base {
 	return group.NewBase(new(group.Point).BaseMul(new(group.ScalarOf(1))))
 })
 
-// MarkAuthored sets marks[i] if trades[i] has the member's tag as its author. It clears no mark.
+// MarkAuthored sets marks[i] if [Keys.Authored] holds for trades[i]. It clears no mark.
 func (k *Keys) MarkAuthored(trades []Commitment, marks []bool) {
-	secrets := make([]group.Scalar, len(trades))
-	defer clear(secrets)
-	for i := range trades {
-		secrets[i] = k.authorKey(&trades[i].R)
+	shared := make([]group.Encoded, len(trades))
+	if slices.ContainsFunc(trades, func(m Commitment) bool { return m.Form == KeyedForm }) {
+		shared = k.agreeEach(trades)
 	}
-	for i, key := range generator().MulEach(secrets) {
-		marks[i] = marks[i] || newTag(&trades[i].R, author, key) == trades[i].Readers[author]
-	}
+	defer clear(shared)
+	k.markParty(author, trades, shared, marks)
 }
 
 // MarkReadable sets marks[i] if [Keys.ReaderKey] would find a key for trades[i]. It clears no mark.
 // It is several times as fast where the processor multiplies many points side by side.
 func (k *Keys) MarkReadable(trades []Commitment, marks []bool) {
-	k.MarkAuthored(trades, marks)
-	n := len(trades)
-	encoded, points, usable := make([]group.Encoded, n), make([]group.Point, n), make([]bool, n)
-	for i := range trades {
-		encoded[i] = trades[i].R
-	}
-	group.DecodeEach(encoded, points, usable)
-
-	shared, secrets := make([]group.Encoded, n), make([]group.Scalar, n)
+	shared := k.agreeEach(trades)
 	defer clear(shared)
-	defer clear(secrets)
-	group.MulEach(&k.read, points, shared)
+	k.markParty(author, trades, shared, marks)
+	k.markParty(counterparty, trades, shared, marks)
+}
+
+// agreeEach returns the read key times each R, which is the identity if R is no key.
+func (k *Keys) agreeEach(trades []Commitment) []group.Encoded {
+	shared := make([]group.Encoded, len(trades))
 	for i := range trades {
-		secrets[i] = counterpartyKey(shared[i], &trades[i].R)
+		shared[i] = trades[i].R
+	}
+	group.MulEach(&k.read, decodeEach(shared), shared)
+	return shared
+}
+
+func (k *Keys) markParty(party int, trades []Commitment, shared []group.Encoded, marks []bool) {
+	secrets, usable := make([]group.Scalar, len(trades)), make([]bool, len(trades))
+	defer clear(secrets)
+	for i := range trades {
+		secrets[i], usable[i] = k.partyKey(&trades[i], party, shared[i])
 	}
 	for i, key := range generator().MulEach(secrets) {
-		m := &trades[i]
-		if usable[i] && m.R != (group.Encoded{}) && newTag(&m.R, counterparty, key) == m.Readers[counterparty] {
+		if usable[i] && trades[i].tags(party, key) {
 			marks[i] = true
 		}
 	}

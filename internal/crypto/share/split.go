@@ -18,7 +18,8 @@ import (
 type Split struct {
 	Epoch      uint64
 	Commitment Commitment
-	T          group.Encoded // g(0)·G
+	T          group.Encoded // g(0)·G, less e·K
+	K          group.Encoded // the order's point k·G, which the first form lacks
 	Proof      group.Poly    // z = g + d·f
 	Ciphertext []byte
 	Digests    []digest.Hash // of f(i) and g(i), by seat
@@ -29,13 +30,16 @@ type Split struct {
 const MaxSplit = MaxBody + 8<<10
 
 // maxCiphertext allows for the rounding of every piece.
-const maxCiphertext = MaxBody + overhead + 8*quorum.MaxSeats
+const maxCiphertext = MaxBody + maxOverhead + 8*quorum.MaxSeats
 
 func (s *Split) Code(c *wire.Codec) {
-	c.Version(1)
+	s.Commitment.Form.codeAsVersion(c)
 	c.U64(&s.Epoch)
-	s.Commitment.Code(c)
+	s.Commitment.codeWithRoster(c)
 	s.T.Code(c)
+	if s.Commitment.Form == KeyedForm {
+		s.K.Code(c)
+	}
 	wire.List(c, (*[]group.Scalar)(&s.Proof), quorum.MaxSeats)
 	c.Bytes(&s.Ciphertext, maxCiphertext)
 	wire.List(c, &s.Digests, quorum.MaxSeats)
@@ -54,14 +58,25 @@ func (s *Split) Expand(scope Scope) (pieces [][]byte, tree merkle.Tree, err erro
 		return nil, nil, code.BadShare.Errorf("the split needs a share for each of %d seats", n)
 	case len(s.Proof) != n.Threshold():
 		return nil, nil, code.BadShare.Errorf("the proof has %d coefficients, not %d", len(s.Proof), n.Threshold())
-	case !m.Class.Valid() || len(s.Ciphertext) != m.Class.CiphertextSize(n):
+	case !m.Class.Valid() || len(s.Ciphertext) != m.CiphertextSize(n):
 		return nil, nil, code.BadShare.Errorf("the ciphertext does not have the size of its class")
+	case m.Form == KeyedForm && !m.Names(&s.K):
+		return nil, nil, errWrongOrder
 	}
 	pieces, tree = leaves(n, s.Digests, s.Ciphertext)
-	if Bind(&s.T, tree.Root()) != m.Binding {
+	if s.Bind(tree.Root()) != m.Binding {
 		return nil, nil, code.BadShare.Errorf("the shares do not match their commitment")
 	}
 	return pieces, tree, nil
+}
+
+// Bind folds T, K and the root of the leaves into one hash. None of them is needed once
+// the shares are checked, so the ledger does not keep them.
+func (s *Split) Bind(root digest.Hash) digest.Hash {
+	if s.Commitment.Form == FirstForm {
+		return digest.Sum(digest.ShareBinding, s.T[:], root[:])
+	}
+	return digest.Sum(digest.KeyedBinding, s.T[:], s.K[:], root[:])
 }
 
 func leaves(n quorum.Size, digests []digest.Hash, ciphertext []byte) ([][]byte, merkle.Tree) {
@@ -111,87 +126,30 @@ func (s Sealed) Unseal(pad *digest.Hash) (keyShare group.Scalar, ok bool) {
 	return keyShare, err == nil
 }
 
-// A Dealing is a split before it is committed to and sealed. It holds every
-// secret of the trade.
-type Dealing struct {
-	Commitment Commitment // lacks its Binding
-	Ciphertext []byte
-	F, G       group.Poly
-	KeyShares  []group.Scalar // F at each seat
-	Blinds     []group.Scalar // G at each seat
-}
-
-// deal derives the polynomials from r and from everything else that the
-// challenge will depend on. So one g never meets two challenges, which would
-// reveal r.
-func deal(scope Scope, m Commitment, r *group.Scalar, ciphertext []byte) *Dealing {
-	m.Binding = digest.Hash{}
-	secret, header := r.Bytes(), m.Bytes()
-	seed := digest.Sum(digest.SplitSeed, secret[:], scope.Ledger[:], digest.U64(scope.Epoch), []byte{byte(scope.Size)},
-		header[:CommitmentSize-len(m.Binding)], ciphertext)
-
-	n, t := int(scope.Size), scope.Size.Threshold()
-	all := make([]group.Scalar, 2*t+2*n)
-	all[0] = *r
-	hashes := make([]digest.Hash, 2*t-1)
-	digest.SumEach(digest.Coefficient, hashes, func(buf []byte, i int) []byte {
-		return append(append(buf, seed[:]...), byte(1+i))
-	})
-	for i, h := range hashes {
-		all[1+i] = group.ScalarFromDigest(h)
-	}
-	d := &Dealing{
-		Commitment: m, Ciphertext: ciphertext,
-		F: all[:t:t], G: all[t:][:t:t], KeyShares: all[2*t:][:n:n], Blinds: all[2*t+n:],
-	}
-	d.F.AtSeats(d.KeyShares)
-	d.G.AtSeats(d.Blinds)
-	return d
-}
-
-// commit returns a split that lacks its proof and seals.
-func (d *Dealing) commit(scope Scope) (s *Split, pieces [][]byte, tree merkle.Tree) {
-	s = &Split{
-		Epoch: scope.Epoch, Commitment: d.Commitment, T: public(&d.G[0]),
-		Ciphertext: d.Ciphertext, Digests: keyDigests(d.KeyShares, d.Blinds),
-	}
-	pieces, tree = leaves(scope.Size, s.Digests, d.Ciphertext)
-	s.Commitment.Binding = Bind(&s.T, tree.Root())
-	return s, pieces, tree
-}
-
-// prove returns z = g + d·f.
-func (d *Dealing) prove(commitment digest.Hash) group.Poly {
-	challenge := Challenge(commitment)
-	z := make(group.Poly, len(d.F))
-	for k := range z {
-		z[k].MulAdd(&challenge, &d.F[k], &d.G[k])
-	}
-	return z
-}
-
 // A Splitter splits trades for one committee. It holds tables that are dear to
 // build, and is safe for concurrent use.
 type Splitter struct {
 	scope    Scope
+	roster   uint64
+	auditKey group.Encoded
 	delivery []group.Encoded
 	keyed    []int // the seats with a delivery key
 	vault    *group.Bases
 	dealers  *group.Bases // the keys of keyed
 }
 
-// NewSplitter takes the vault key and each seat's delivery key, which is zero
+// NewSplitter takes the vault key, the audit key, and each seat's delivery key, which is zero
 // for a seat that has none.
-func NewSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*Splitter, error) {
-	return newSplitter(scope, vault, delivery, group.NewBases)
+func NewSplitter(scope Scope, vault, auditKey group.Encoded, delivery []group.Encoded) (*Splitter, error) {
+	return newSplitter(scope, vault, auditKey, delivery, group.NewBases)
 }
 
 // NewLazySplitter is NewSplitter, but makes its first few splits without the dealers' tables.
-func NewLazySplitter(scope Scope, vault group.Encoded, delivery []group.Encoded) (*Splitter, error) {
-	return newSplitter(scope, vault, delivery, group.NewLazyBases)
+func NewLazySplitter(scope Scope, vault, auditKey group.Encoded, delivery []group.Encoded) (*Splitter, error) {
+	return newSplitter(scope, vault, auditKey, delivery, group.NewLazyBases)
 }
 
-func newSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded, newBases func([]group.Point) *group.Bases) (*Splitter, error) {
+func newSplitter(scope Scope, vault, auditKey group.Encoded, delivery []group.Encoded, newBases func([]group.Point) *group.Bases) (*Splitter, error) {
 	if !scope.Size.Valid() || len(delivery) != int(scope.Size) {
 		return nil, code.Malformed.Errorf("%d delivery keys for %d seats", len(delivery), scope.Size)
 	}
@@ -199,7 +157,10 @@ func newSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded, new
 	if !ok {
 		return nil, code.Malformed.Errorf("the vault key is not a key")
 	}
-	sp := &Splitter{scope: scope, delivery: slices.Clone(delivery), vault: group.NewBases([]group.Point{x})}
+	if _, err := auditKey.Decode(); err != nil {
+		return nil, errAuditKey
+	}
+	sp := &Splitter{scope: scope, auditKey: auditKey, delivery: slices.Clone(delivery), vault: group.NewBases([]group.Point{x})}
 	var keys []group.Point
 	for seat, key := range delivery {
 		if key == (group.Encoded{}) {
@@ -219,15 +180,26 @@ func newSplitter(scope Scope, vault group.Encoded, delivery []group.Encoded, new
 // Scope returns the committee that the splits are for.
 func (sp *Splitter) Scope() Scope { return sp.scope }
 
+// Under returns a splitter with the same tables, whose keyed splits count only under
+// the roster with this number. A new splitter names 0, which is that of a ledger with no roster.
+func (sp *Splitter) Under(roster uint64) *Splitter {
+	under := *sp
+	under.roster = roster
+	return &under
+}
+
 // Split splits a draft. The same draft always gives the same split: see Draft.Salted.
 func (sp *Splitter) Split(d *Draft) *Split { return sp.Seal(sp.Deal(d)) }
 
 // Deal is the first half of Split: it encrypts the trade and shares its secret.
 func (sp *Splitter) Deal(d *Draft) *Dealing {
-	var shared [1]group.Encoded
-	sp.vault.MulEach(&d.Secret, shared[:])
-	m := Commitment{Birth: d.Birth, Class: ClassOf(len(d.Body)), R: d.R, Readers: d.Readers}
-	return deal(sp.scope, m, &d.Secret, d.encrypt(sp.scope.Size, shared[0]))
+	m, r := d.Commitment(), d.PointSecret()
+	if m.Form == KeyedForm {
+		m.Roster = sp.roster
+	}
+	var vaulted [1]group.Encoded
+	sp.vault.MulEach(&r, vaulted[:])
+	return Deal(sp.scope, m, &d.Trade, d.encrypt(sp.scope.Size, vaulted[0], sp.auditKey))
 }
 
 // Seal is the second half of Split: it commits to the dealing as it stands,
@@ -251,26 +223,12 @@ func (sp *Splitter) Seal(d *Dealing) *Split {
 // Shares returns the shares inside Split(d), unsealed. A threshold of them opens the trade.
 func (sp *Splitter) Shares(d *Draft) []Share { return sp.Deal(d).Shares(sp.scope) }
 
-// Shares returns the shares inside a split that was made by the recipe, given r.
+// Shares returns the shares inside a split that was made from a draft by the recipe.
 // They carry the split's own proof, so no second one comes to exist.
-func (s *Split) Shares(scope Scope, r *group.Scalar) []Share {
-	shares := deal(scope, s.Commitment, r, s.Ciphertext).Shares(scope)
+func (s *Split) Shares(scope Scope, d *Draft) []Share {
+	shares := Deal(scope, s.Commitment, &d.Trade, s.Ciphertext).Shares(scope)
 	for seat := range shares {
 		shares[seat].Proof = s.Proof
-	}
-	return shares
-}
-
-// Shares commits to the dealing as it stands, and returns each seat's share.
-func (d *Dealing) Shares(scope Scope) []Share {
-	s, pieces, tree := d.commit(scope)
-	proof := d.prove(s.Commitment.Digest(scope))
-	shares := make([]Share, scope.Size)
-	for seat := range shares {
-		shares[seat] = Share{
-			Scope: scope, Commitment: s.Commitment, T: s.T, Proof: proof,
-			Seat: seat, KeyShare: d.KeyShares[seat], Piece: pieces[seat], Path: tree.Path(seat),
-		}
 	}
 	return shares
 }

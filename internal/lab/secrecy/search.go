@@ -158,7 +158,7 @@ func (r *Run) secretsOf(s *check.Suspect, replaced map[sign.PublicKey]bool) map[
 // traitors have. None of it may lie in the clear even at the dealer that it is for.
 func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 	addScalars(n, &find{what: "the vault key"}, *x)
-	opener, err := share.NewOpener(r.Order.Committees[1].Vault[0])
+	opener, err := share.NewOpener(r.Order.Committees[1].Vault[0], r.Order.Committees[1].AuditKey())
 	if err != nil {
 		return
 	}
@@ -172,11 +172,11 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 			return
 		}
 		n.add(shared[:], key)
-		addScalars(n, key, secret)
+		addScalars(n, key, secret, trade.Secret)
 		for at := 0; at < len(trade.Body); at += 64 { // within any piece, had it been left plain
 			n.add(trade.Body[at:], text)
 		}
-		keyShares, _ := share.Redo(r.Order.Scope(epoch), c, &secret, ciphertext)
+		keyShares, _ := share.Redo(r.Order.Scope(epoch), c, trade, ciphertext)
 		addScalars(n, keyShare, keyShares...)
 		R, _ := c.R.Decode()
 		points = append(points, R)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/store"
@@ -30,7 +29,7 @@ func (a *Archiver) savedBy(ctx context.Context, id batch.ID, m *batch.Manifest) 
 		return nil, errors.New("this node has yet to see the end of its epoch")
 	}
 	var placed ledger.Spans
-	for _, trade := range share.IDs(m.Commitments) {
+	for _, trade := range m.IDs() {
 		position, saved, err := a.Store.Position(trade)
 		if err != nil {
 			return nil, err

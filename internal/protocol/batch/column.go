@@ -34,7 +34,7 @@ func (m *Manifest) span(from, to int) (size int) {
 	piece := 0
 	for i := from; i < to; i++ {
 		if k := m.Class(i); k != class || piece == 0 {
-			class, piece = k, k.PieceSize(m.Size())
+			class, piece = k, m.Form.PieceSize(k, m.Size())
 		}
 		size += piece
 	}
@@ -45,7 +45,7 @@ func (m *Manifest) span(from, to int) (size int) {
 func (m *Manifest) Offsets() []int {
 	offsets := make([]int, m.Count+1)
 	for i := range m.Count {
-		offsets[i+1] = offsets[i] + m.Class(i).PieceSize(m.Size())
+		offsets[i+1] = offsets[i] + m.Form.PieceSize(m.Class(i), m.Size())
 	}
 	return offsets
 }
@@ -168,10 +168,10 @@ func (h *Header) CheckRun(seat, i int, r *Run) ([]byte, error) {
 	rest := r.Pieces
 	for _, b := range r.Classes[:i-from+1] {
 		class := share.Class(b)
-		if !class.Valid() || len(rest) < class.PieceSize(n) {
+		if !class.Valid() || len(rest) < h.Form.PieceSize(class, n) {
 			return nil, code.BadBatch.Errorf("the run of seat %d has the wrong shape", seat)
 		}
-		size := class.PieceSize(n)
+		size := h.Form.PieceSize(class, n)
 		piece, rest = rest[:size:size], rest[size:]
 	}
 	return piece, nil

@@ -31,22 +31,26 @@ const (
 
 // Bounds on encodings, for any committee size.
 const (
-	MaxManifest = MaxTrades*share.CommitmentSize + 4<<10
+	MaxManifest = MaxTrades*share.MaxCommitmentSize + 4<<10
 	MaxColumn   = maxPieces + 8
-	MaxDelivery = MaxManifest + MaxBytes + MaxTrades*(4+maxDepth)*32 + 9<<10
+	MaxDelivery = MaxManifest + MaxBytes + MaxTrades*(5+maxDepth)*32 + 9<<10
 
 	maxPieces = MaxBytes / 2 // the least threshold is 2
 	maxDepth  = 6            // of a tree over the seats
 )
 
 // ManifestSize is about the size of the encoded manifest of so many trades.
-func ManifestSize(trades int) int { return trades*share.CommitmentSize + 3<<10 }
+func ManifestSize(trades int) int { return trades*share.MaxCommitmentSize + 3<<10 }
 
 // An ID is the hash of a batch's header.
 type ID = digest.Hash
 
 // A Header binds everything that any seat is sent.
 type Header struct {
+	// Form and Roster are those of all its trades. A keyed batch counts only in a block whose roster has that number.
+	Form   share.Form
+	Roster uint64
+
 	Epoch        uint64
 	Gateway      sign.PublicKey
 	Nonce        [16]byte // so that the same trades, sent again, are a new batch
@@ -58,6 +62,14 @@ type Header struct {
 }
 
 func (h *Header) Code(c *wire.Codec) {
+	if c.Extension(h.Form == share.KeyedForm) { // no epoch's number begins as an extension does
+		c.U64(&h.Roster)
+		if c.Decoding() {
+			h.Form = share.KeyedForm
+		}
+	} else if c.Decoding() {
+		h.Form, h.Roster = share.FirstForm, 0
+	}
 	c.U64(&h.Epoch)
 	h.Gateway.Code(c)
 	c.Fixed(h.Nonce[:])
@@ -79,6 +91,14 @@ func (h *Header) wellFormed() bool {
 // Size is that of the committee which the batch was made for.
 func (h *Header) Size() quorum.Size { return quorum.Size(len(h.ColumnRoots)) }
 
+// CheckForm refuses a batch whose trades are not of the form that its epoch takes.
+func (h *Header) CheckForm(want share.Form) error {
+	if h.Form != want {
+		return code.BadBatch.Errorf("the batch has trades of the %v form, and epoch %d takes the %v form", h.Form, h.Epoch, want)
+	}
+	return nil
+}
+
 // ID returns what dealers acknowledge.
 func (h *Header) ID(ledger digest.Hash) ID {
 	return digest.Sum(digest.BatchID, ledger[:], wire.Append(make([]byte, 0, 3<<10), h))
@@ -86,7 +106,8 @@ func (h *Header) ID(ledger digest.Hash) ID {
 
 // Lists reports whether path shows a commitment to be the i-th of the batch.
 func (h *Header) Lists(scope share.Scope, i int, m *share.Commitment, path merkle.Path) bool {
-	return h.Epoch == scope.Epoch && path.Proves(h.ManifestRoot, m.Digest(scope), i, h.Count)
+	sameBatch := h.Epoch == scope.Epoch && h.Form == m.Form && h.Roster == m.Roster
+	return sameBatch && path.Proves(h.ManifestRoot, m.Digest(scope), i, h.Count)
 }
 
 // A Manifest is the public part of a batch, which every node keeps. One that was
@@ -98,14 +119,14 @@ type Manifest struct {
 
 func (m *Manifest) Code(c *wire.Codec) {
 	m.Header.Code(c)
-	c.Bytes(&m.Commitments, MaxTrades*share.CommitmentSize)
+	c.Bytes(&m.Commitments, MaxTrades*share.MaxCommitmentSize)
 	if c.Decoding() && !m.wellFormed() {
 		c.Fail("a manifest of the wrong shape")
 	}
 }
 
 func (m *Manifest) wellFormed() bool {
-	if !m.Header.wellFormed() || len(m.Commitments) != m.Count*share.CommitmentSize {
+	if !m.Header.wellFormed() || len(m.Commitments) != m.Count*m.Form.CommitmentSize() {
 		return false
 	}
 	for i := range m.Count {
@@ -121,20 +142,23 @@ func (m *Manifest) Len() int { return m.Count }
 
 // At returns the i-th trade's commitment.
 func (m *Manifest) At(i int) share.Commitment {
-	return share.CommitmentOf((*[share.CommitmentSize]byte)(m.Commitments[i*share.CommitmentSize:]))
+	return m.Form.Commitment(m.Roster, m.Commitments[i*m.Form.CommitmentSize():])
 }
 
 // ID returns the i-th trade's ID. The batch's own is m.Header.ID.
 func (m *Manifest) ID(i int) share.ID { return m.At(i).ID() }
 
+// IDs returns the ID of every trade.
+func (m *Manifest) IDs() []share.ID { return m.Form.IDs(m.Commitments) }
+
 // Class returns the i-th trade's size class.
 func (m *Manifest) Class(i int) share.Class {
-	return share.Class(m.Commitments[i*share.CommitmentSize+share.ClassOffset])
+	return share.Class(m.Commitments[i*m.Form.CommitmentSize()+share.ClassOffset])
 }
 
 // Tree returns the tree over the commitments' digests, for taking many paths.
 func (m *Manifest) Tree(scope share.Scope) merkle.Tree {
-	return merkle.New(share.Digests(scope, m.Commitments))
+	return merkle.New(m.Form.Digests(scope, m.Roster, m.Commitments))
 }
 
 // Path returns the proof that Header.Lists takes. It builds the whole tree.

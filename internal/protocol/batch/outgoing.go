@@ -92,11 +92,11 @@ type gaps struct{ sealed, paths []byte }
 func (b *Batch) outline(seat int) ([]byte, gaps) {
 	d := Delivery{
 		Manifest: *b.Manifest, Column: b.Columns[seat],
-		Ts: b.ts, Zeros: b.zeros, Responses: b.responses[seat], ResponsesPath: b.seats.Path(seat), Combined: b.combined,
+		Ts: b.ts, Ks: b.ks, Zeros: b.zeros, Responses: b.responses[seat], ResponsesPath: b.seats.Path(seat), Combined: b.combined,
 	}
 	sealedSize := 32 * len(b.Trades)
 	pathsSize := sealedSize * len(d.ResponsesPath)
-	size := 4*sealedSize + pathsSize + 9<<10
+	size := 4*sealedSize + len(b.ks) + pathsSize + 9<<10
 	var sealedAt, pathsAt int
 	encoded := wire.Append(make([]byte, 0, size), wire.Func(func(c *wire.Codec) {
 		d.codeHead(c)

@@ -12,7 +12,6 @@ import (
 const (
 	partDepth  = 6
 	partTrades = 1 << partDepth
-	partBytes  = partTrades * share.CommitmentSize
 )
 
 type manifestPart struct {
@@ -23,12 +22,13 @@ type manifestPart struct {
 
 func (p *manifestPart) Code(c *wire.Codec) {
 	p.header.Code(c)
-	c.Bytes(&p.commitments, partBytes)
+	c.Bytes(&p.commitments, partTrades*share.MaxCommitmentSize)
 	p.path.Code(c)
 }
 
 // part returns the part of the commitments that a part holds, which is empty if there is no such part.
 func (m *Manifest) part(index int) []byte {
+	partBytes := partTrades * m.Form.CommitmentSize()
 	if index < 0 || index > len(m.Commitments)/partBytes {
 		return nil
 	}
@@ -55,11 +55,13 @@ type ManifestAssembly struct {
 
 // NewManifestAssembly returns one that has no parts yet.
 func NewManifestAssembly(scope share.Scope, c *Certificate) *ManifestAssembly {
-	return &ManifestAssembly{scope, c, Manifest{Commitments: make([]byte, c.Count*share.CommitmentSize)}}
+	return &ManifestAssembly{scope, c, Manifest{}}
 }
 
 // Parts returns how many the manifest has.
 func (a *ManifestAssembly) Parts() int { return (a.certificate.Count + partTrades - 1) / partTrades }
+
+var errFalsePart = errors.New("the part is not one of the manifest")
 
 // Add verifies a part, and keeps it.
 func (a *ManifestAssembly) Add(index int, data []byte) error {
@@ -67,12 +69,21 @@ func (a *ManifestAssembly) Add(index int, data []byte) error {
 	if err := wire.Unmarshal(data, &p); err != nil {
 		return err
 	}
-	place := a.manifest.part(index)
-	if !a.certificate.Matches(a.scope.Ledger, &p.header) || len(p.commitments) != len(place) ||
-		!p.path.Proves(p.header.ManifestRoot, merkle.New(share.Digests(a.scope, p.commitments)).Root(), index, a.Parts()) {
-		return errors.New("the part is not one of the manifest")
+	h := &p.header
+	if !a.certificate.Matches(a.scope.Ledger, h) {
+		return errFalsePart
 	}
-	a.manifest.Header = p.header
+	if a.manifest.Commitments == nil { // only the header gives their size
+		a.manifest = Manifest{*h, make([]byte, h.Count*h.Form.CommitmentSize())}
+	}
+	place := a.manifest.part(index)
+	if len(place) == 0 || len(p.commitments) != len(place) {
+		return errFalsePart
+	}
+	node := merkle.New(h.Form.Digests(a.scope, h.Roster, p.commitments)).Root()
+	if !p.path.Proves(h.ManifestRoot, node, index, a.Parts()) {
+		return errFalsePart
+	}
 	copy(place, p.commitments)
 	return nil
 }

@@ -1,17 +1,42 @@
 package committee
 
-import "tidewater.example/sealed/internal/base/code"
+import (
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+)
 
 // FirstVersion is the lowest version of the protocol. Genesis says at which one a ledger is founded.
 const FirstVersion = 1
 
 // Version is the highest version of the protocol that this build supports. A build supports
 // every earlier one too, because a new node checks each old block by the rules of its time.
-const Version = 2
+const Version = KeyedVersion
 
 // UrgentVersion adds urgent renewals, which concern nodes alone. So that no member or gateway
 // need be upgraded for it, no committee bears it: it is in force while it is allowed.
 const UrgentVersion = 3
+
+// KeyedVersion brings in the keyed form of a trade, and splits that name their roster.
+const KeyedVersion = 4
+
+// Form returns the only form of a trade that the summary's epoch takes.
+func (s *Summary) Form() share.Form { return FormIn(s.Version) }
+
+// Form is [Summary.Form] for a whole committee.
+func (c *Committee) Form() share.Form { return FormIn(c.Version) }
+
+// FormIn returns the only form of a trade that a version of the protocol takes.
+func FormIn(version uint32) share.Form {
+	if version < KeyedVersion {
+		return share.FirstForm
+	}
+	return share.KeyedForm
+}
+
+// AuditKey returns the key for which the epoch's trades have their third wrap. No decree sets one in
+// version 4, so it is the identity, and a threshold of dealers is all that it takes to open that wrap.
+func (c *Committee) AuditKey() group.Encoded { return group.Encoded{} }
 
 // NodeVersion is the highest version that this build supports, whether or not committees bear it.
 const NodeVersion = max(Version, UrgentVersion)

@@ -21,13 +21,13 @@ import (
 
 // The formats of Genesis have one layout, and differ in the version of the protocol at which they found a ledger.
 const (
-	Version      = 4 // the format that this build writes
+	Version      = 5 // the format that this build writes
 	firstVersion = 3 // the oldest that it reads
 )
 
 // foundingProtocol gives the founders' version of the protocol for each format. It does not
 // depend on the build, so that all builds derive the same founders from one genesis.
-var foundingProtocol = map[int]uint32{firstVersion: committee.FirstVersion, Version: 2}
+var foundingProtocol = map[int]uint32{firstVersion: committee.FirstVersion, 4: 2, Version: committee.KeyedVersion}
 
 // MaxRound is the longest that a committee may sit.
 const MaxRound = 366 * 24 * time.Hour

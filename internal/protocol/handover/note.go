@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/crypto/vault"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/draw"
 )
 
@@ -165,7 +166,7 @@ func (n *Note) signed(ledger digest.Hash) bool { return n.Sender.Verify(n.digest
 // Offer returns the public halves of a winner's fresh keys, with their proofs.
 func (sc Scope) Offer(seat int, signing *sign.PrivateKey, delivery, resharing *group.Scalar) *Offer {
 	o := &Offer{
-		Version:   offerVersion(sc.Epoch),
+		Version:   committee.Version,
 		Signing:   signing.Public(),
 		Delivery:  new(group.Point).BaseMul(delivery).Encode(),
 		Resharing: new(group.Point).BaseMul(resharing).Encode(),

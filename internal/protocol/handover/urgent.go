@@ -54,7 +54,9 @@ func (s *State) unspent() (r reasons) {
 
 // takesUrges says whether a new block may have one. A sealed block always may: a node
 // that saw the founding with an earlier build does not know what that allowed.
-func (s *State) takesUrges() bool { return s.allowed >= committee.UrgentVersion }
+func (s *State) takesUrges() bool {
+	return max(s.allowed, s.sitting.Version) >= committee.UrgentVersion
+}
 
 // CheckUrge returns code.Replayed for an urge that no new block may have.
 func (s *State) CheckUrge(note []byte) error {
@@ -72,15 +74,6 @@ func (s *State) applyUrge(env Env) error {
 	s.spent = reasons{s.spent.reset | r.reset, s.spent.moved | r.moved, s.spent.crowd || r.crowd}
 	s.openRenewal(env)
 	return nil
-}
-
-// offerVersion returns what this build offers in an epoch. Only a founder names UrgentVersion, because
-// earlier builds would make a committee of that version once a decree had allowed it.
-func offerVersion(epoch uint64) uint32 {
-	if epoch == 0 {
-		return committee.NodeVersion
-	}
-	return committee.Version
 }
 
 // allowWhatFoundersSupport spares a new ledger the decree for urgent renewals.

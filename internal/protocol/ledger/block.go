@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/merkle"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -78,6 +79,12 @@ func (h *Header) End() uint64 { return h.First + uint64(h.Trades) }
 
 // Closes reports whether this is its epoch's last block.
 func (h *Header) Closes() bool { return h.Next != digest.Hash{} }
+
+// Counts reports whether a batch's trades can take positions in this block. Keyed trades can only under the roster
+// that their splits name. So if it is false, an entry that counts nothing does not say that its trades were saved before.
+func (h *Header) Counts(b *batch.Header) bool {
+	return b.Form == share.FirstForm || b.Roster == h.Roster.Number
+}
 
 // Verify checks that a quorum of c sealed h.
 func (h *Header) Verify(ledger digest.Hash, c *committee.Committee, s *seal.Seal) error {

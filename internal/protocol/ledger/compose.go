@@ -80,10 +80,6 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 	b := &Block{Header: Header{
 		Epoch: s.Committee.Epoch, Height: d.height, TimeMs: d.timeMs, Previous: d.previous, Turn: p.Turn, First: s.Tip.End(),
 	}}
-	b.Body.Entries, err = s.entries(rules, p.Offers, index)
-	if err != nil {
-		return nil, nil, err
-	}
 	room := rules.noteBytes
 	for i := range p.Notes {
 		size := len(wire.Marshal(&p.Notes[i]))
@@ -99,6 +95,11 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 	}
 	b.Body.Certificate = d.Handover.Certificate()
 	b.Header.Registry, b.Header.Roster = d.recordDigest, d.roster
+	// The notes come first, because a decree among them sets the roster for this block's own trades.
+	b.Body.Entries, err = s.entries(rules, &b.Header, p.Offers, index)
+	if err != nil {
+		return nil, nil, err
+	}
 	b.summarize()
 	return b, d.finish(b), nil
 }
@@ -107,7 +108,9 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 // block, entry or index gave it one. An entry with none still goes in: that is
 // how its gateway learns that they were all saved before. But one that accepts
 // nothing beyond its batch's earlier entries in this block is left out.
-func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry, error) {
+//
+// A batch for another roster is listed too, with nothing counted, since only that ends its charge to its gateway's quota.
+func (s *State) entries(rules *blockRules, h *Header, offers []Offer, index Index) ([]Entry, error) {
 	total := 0
 	for _, o := range offers {
 		total += o.Manifest.Len()
@@ -122,8 +125,9 @@ func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry
 	)
 	for _, o := range offers {
 		count, size := o.Manifest.Len(), o.Certificate.Size()
-		if size > room || len(entries) == rules.entries || listed+count > rules.listed || o.Certificate.Count != count ||
-			o.Certificate.Epoch != s.Committee.Epoch || o.Manifest.Header.Epoch != s.Committee.Epoch {
+		fits := size <= room && len(entries) < rules.entries && listed+count <= rules.listed
+		ofEpoch := o.Certificate.Epoch == h.Epoch && o.Manifest.Epoch == h.Epoch && o.Manifest.Form == s.Committee.Form()
+		if !fits || !ofEpoch || o.Certificate.Count != count {
 			continue
 		}
 		accepted := o.Certificate.Accepted(s.Committee.Size())
@@ -135,9 +139,13 @@ func (s *State) entries(rules *blockRules, offers []Offer, index Index) ([]Entry
 		}
 		earlier[o.Certificate.Batch] = covered
 		room, listed = room-size, listed+count
+		if !h.Counts(&o.Manifest.Header) {
+			entries = append(entries, Entry{Certificate: *o.Certificate})
+			continue
+		}
 		ids := o.IDs
 		if ids == nil {
-			ids = share.IDs(o.Manifest.Commitments)
+			ids = o.Manifest.IDs()
 		}
 		if err := o.lookUp(index, ids, saved[:count]); err != nil {
 			return nil, code.Internal.Errorf("looking for duplicates: %v", err)

@@ -4,6 +4,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/merkle"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -74,8 +75,8 @@ func NewIssuer(scope share.Scope, b *Block, entry int, m *batch.Manifest) *Issue
 
 // Receipt returns the encoded receipt of the batch's index-th trade.
 func (i *Issuer) Receipt(index int) []byte {
-	r := encodedReceipt{i.placement, Receipt{Index: index, Commitment: i.manifest.At(index), Path: i.tree.Path(index)}}
-	return wire.Append(make([]byte, 0, len(i.placement)+512), &r)
+	r := encodeReceipt(i.placement, &Receipt{Index: index, Commitment: i.manifest.At(index), Path: i.tree.Path(index)})
+	return wire.Append(make([]byte, 0, len(i.placement)+512), r)
 }
 
 // verify checks the placement and returns the trades that a quorum holds.
@@ -86,6 +87,8 @@ func (p *Placement) verify(scope share.Scope, keys []sign.PublicKey, checkSeal f
 		return nil, code.BadReceipt.Errorf("the entry is not in block %d", p.Header.Height)
 	case !cert.Matches(scope.Ledger, &p.Batch) || p.Batch.Epoch != scope.Epoch:
 		return nil, code.BadReceipt.Errorf("the batch is not the one certified")
+	case !p.Header.Counts(&p.Batch):
+		return nil, code.BadReceipt.Errorf("the batch is for roster %d, and its block has roster %d", p.Batch.Roster, p.Header.Roster.Number)
 	}
 	if err := checkSeal(); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
@@ -110,32 +113,67 @@ func (r *Receipt) verify(scope share.Scope, accepted batch.Bitmap) error {
 }
 
 // An encodedReceipt leaves the placement as bytes, by which it is recognised.
+//
+// Its layout is the same for both forms of a trade, so that a build which knows only the first gets as far as the
+// block's epoch, and finds that it is too old. So the serial of a keyed commitment goes in front of the path, with zeros after it.
 type encodedReceipt struct {
-	placement []byte
-	Receipt
+	placement  []byte
+	index      int
+	commitment share.Commitment // as if of the first form
+	path       merkle.Path
 }
 
-func (r *encodedReceipt) Code(c *wire.Codec) {
+func encodeReceipt(placement []byte, r *Receipt) *encodedReceipt {
+	e := &encodedReceipt{placement, r.Index, r.Commitment, r.Path}
+	if r.Commitment.Form == share.KeyedForm {
+		var serial digest.Hash
+		copy(serial[:], r.Commitment.Serial[:])
+		e.commitment.Form, e.path = share.FirstForm, append(merkle.Path{serial}, r.Path...)
+	}
+	return e
+}
+
+// receipt puts the trade's own part together with the decoded placement, whose batch gives the form.
+func (e *encodedReceipt) receipt(p *Placement) (*Receipt, error) {
+	r := &Receipt{Placement: p, Index: e.index, Commitment: e.commitment, Path: e.path}
+	if p.Batch.Form == share.FirstForm {
+		return r, nil
+	}
+	if len(e.path) == 0 || [16]byte(e.path[0][16:]) != [16]byte{} {
+		return nil, code.BadReceipt.Errorf("the commitment lacks its serial")
+	}
+	m := &r.Commitment
+	m.Form, m.Roster, m.Serial, r.Path = share.KeyedForm, p.Batch.Roster, share.Serial(e.path[0][:]), e.path[1:]
+	return r, nil
+}
+
+func (e *encodedReceipt) Code(c *wire.Codec) {
 	c.Version(1)
-	c.Bytes(&r.placement, MaxReceiptBytes)
-	c.Int(&r.Index, batch.MaxTrades)
-	r.Commitment.Code(c)
-	r.Path.Code(c)
+	c.Bytes(&e.placement, MaxReceiptBytes)
+	c.Int(&e.index, batch.MaxTrades)
+	e.commitment.Code(c)
+	e.path.Code(c)
 }
 
 // Code decodes without checking; most callers want Verifier.Receipt.
 func (r *Receipt) Code(c *wire.Codec) {
-	e := encodedReceipt{Receipt: *r}
 	if !c.Decoding() {
-		e.placement = wire.Marshal(r.Placement)
+		encodeReceipt(wire.Marshal(r.Placement), r).Code(c)
+		return
 	}
-	if e.Code(c); c.Decoding() {
-		e.Placement = new(Placement)
-		if err := wire.Unmarshal(e.placement, e.Placement); err != nil {
-			c.Fail("placement: %v", err)
-		}
-		*r = e.Receipt
+	var e encodedReceipt
+	e.Code(c)
+	p := new(Placement)
+	if err := wire.Unmarshal(e.placement, p); err != nil {
+		c.Fail("placement: %v", err)
+		return
 	}
+	decoded, err := e.receipt(p)
+	if err != nil {
+		c.Fail("%v", err)
+		return
+	}
+	*r = *decoded
 }
 
 func (p *Placement) Code(c *wire.Codec) {

@@ -45,7 +45,7 @@ func TestKnowingTheReadersKeyForgesNoRefusal(t *testing.T) {
 	w := readtest.New(t, 64)
 	drafts, _ := w.Trade(1, 300)
 	job, key := jobFor(t, w, drafts[0].ID(), readtest.Counterparty)
-	source := forger{World: w, secret: readtest.CounterpartyKey(drafts[0]), seats: w.Size.All()}
+	source := forger{World: w, secret: sharetest.CounterpartyKey(drafts[0]), seats: w.Size.All()}
 	source.says.Parts = []read.Part{{Verdict: read.Denied}}
 	if !source.secret.Equal(key) {
 		t.Fatal("the attack is not mounted: the forger lacks the counterparty's key")

@@ -289,7 +289,7 @@ func (r *rung) takeText(q *Query, seat int, d *Disclosure) bool {
 				}
 				piece, _ = r.c.job.header.CheckRun(p.Seat, t.index, p.Run) // nil if it fails
 			}
-			if p.Seat >= int(r.n) || len(piece) != t.Commitment.Class.PieceSize(r.n) {
+			if p.Seat >= int(r.n) || len(piece) != t.Commitment.PieceSize(r.n) {
 				return false
 			}
 			if !r.texts.Has(p.Seat) {

@@ -87,17 +87,17 @@ func (l *Loan) leaveGuide(id batch.ID, m *batch.Manifest, col *batch.Column) {
 		return
 	}
 	g := &guide{
-		excerpt:     batch.Excerpt{Epoch: m.Epoch, Size: m.Size(), Count: m.Count, Seat: col.Seat},
+		excerpt:     batch.Excerpt{Epoch: m.Epoch, Size: m.Size(), Count: m.Count, Seat: col.Seat, Commitment: share.Commitment{Form: m.Form, Roster: m.Roster}},
 		commitments: placeIn(manifestAt) + segment.Place(len(l.manifest)-len(m.Commitments)),
 		pieces:      placeIn(columnAt) + segment.Place(len(l.columns)-len(col.Pieces)),
 		sections:    make([]section, 0, (m.Count+sectionTrades-1)/sectionTrades),
 	}
-	offsets := m.Offsets()
+	offsets, size := m.Offsets(), m.Form.CommitmentSize()
 	for from := 0; from < m.Count; from += sectionTrades {
 		to := min(from+sectionTrades, m.Count)
 		g.sections = append(g.sections, section{
 			piecesEnd:      uint32(offsets[to]),
-			commitmentsSum: crc32.Checksum(m.Commitments[from*share.CommitmentSize:to*share.CommitmentSize], castagnoli),
+			commitmentsSum: crc32.Checksum(m.Commitments[from*size:to*size], castagnoli),
 			pieceSum:       crc32.Checksum(col.Pieces[offsets[from]:offsets[to]], castagnoli),
 		})
 	}
@@ -114,21 +114,22 @@ func (l *Loan) readSection(g *guide, index int) *batch.Excerpt {
 	if number > 0 {
 		piecesStart = g.sections[number-1].piecesEnd
 	}
+	form, roster := g.excerpt.Commitment.Form, g.excerpt.Commitment.Roster
 	s, from := &g.sections[number], number*sectionTrades
-	commitmentBytes, pieceBytes := min(sectionTrades, g.excerpt.Count-from)*share.CommitmentSize, int(s.piecesEnd-piecesStart)
+	commitmentBytes, pieceBytes := min(sectionTrades, g.excerpt.Count-from)*form.CommitmentSize(), int(s.piecesEnd-piecesStart)
 	l.manifest = slices.Grow(l.manifest[:0], commitmentBytes)[:commitmentBytes]
 	l.columns = slices.Grow(l.columns[:0], pieceBytes)[:pieceBytes]
 	err := l.store.log.ReadUnchecked(
-		segment.Range{At: g.commitments + segment.Place(from*share.CommitmentSize), Into: l.manifest},
+		segment.Range{At: g.commitments + segment.Place(from*form.CommitmentSize()), Into: l.manifest},
 		segment.Range{At: g.pieces + segment.Place(piecesStart), Into: l.columns})
 	if err != nil || crc32.Checksum(l.manifest, castagnoli) != s.commitmentsSum || crc32.Checksum(l.columns, castagnoli) != s.pieceSum {
 		return nil
 	}
 
 	e, rest := g.excerpt, l.columns
-	for commitment := range slices.Chunk(l.manifest[:(index-from+1)*share.CommitmentSize], share.CommitmentSize) {
-		e.Commitment = share.CommitmentOf((*[share.CommitmentSize]byte)(commitment))
-		size := e.Commitment.Class.PieceSize(e.Size)
+	for commitment := range slices.Chunk(l.manifest[:(index-from+1)*form.CommitmentSize()], form.CommitmentSize()) {
+		e.Commitment = form.Commitment(roster, commitment)
+		size := e.Commitment.PieceSize(e.Size)
 		e.Piece, rest = rest[:size], rest[size:]
 	}
 	e.Piece = slices.Clone(e.Piece)

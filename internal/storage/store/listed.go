@@ -27,7 +27,7 @@ func (l *listed) get(id batch.ID, m *batch.Manifest) (ids []share.ID, kept bool)
 	ids, kept = l.byBatch.Get(id)
 	l.mu.Unlock()
 	if !kept {
-		ids = share.IDs(m.Commitments)
+		ids = m.IDs()
 	}
 	return ids, kept
 }

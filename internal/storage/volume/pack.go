@@ -158,7 +158,7 @@ func (p *Packer) addBatches(src Source, b *ledger.Block) error {
 func (p *Packer) addTrades(a *ledger.Allotment, m *batch.Manifest) {
 	r := &p.record
 	offset := uint32(a.First - r.FirstPosition)
-	for i, id := range share.IDs(m.Commitments) {
+	for i, id := range m.IDs() {
 		if a.Counted.Has(i) {
 			p.trades = append(p.trades, packedTrade{id, offset})
 			r.LowestBirth, r.HighestBirth = min(r.LowestBirth, id.Birth()), max(r.HighestBirth, id.Birth())

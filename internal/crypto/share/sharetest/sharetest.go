@@ -17,11 +17,13 @@ import (
 // safe for concurrent use.
 type World struct {
 	Scope share.Scope
+	Form  share.Form // of its drafts
 	Rand  *rand.ChaCha8
 	Now   time.Time
 
 	VaultSecret     group.Scalar
 	Vault           group.Encoded
+	Audit           group.Encoded // the identity
 	DeliverySecrets []group.Scalar
 	Delivery        []group.Encoded
 	Signers         []*sign.PrivateKey
@@ -32,10 +34,14 @@ type World struct {
 	Opener               *share.Opener
 }
 
-// New returns a World with n seats.
-func New(t testing.TB, n quorum.Size) *World {
+// New returns a World with n seats, whose drafts are keyed.
+func New(t testing.TB, n quorum.Size) *World { return NewIn(t, n, share.KeyedForm) }
+
+// NewIn is New for drafts of either form.
+func NewIn(t testing.TB, n quorum.Size, form share.Form) *World {
 	t.Helper()
 	w := &World{
+		Form:  form,
 		Scope: share.Scope{Ledger: digest.Hash{0: 't', 31: 'w'}, Epoch: 3, Size: n},
 		Rand:  rand.NewChaCha8([32]byte{byte(n)}), Now: time.Unix(1_800_000_000, 0),
 		Author: share.NewKeys([32]byte{1}), Counterparty: share.NewKeys([32]byte{2}),
@@ -48,10 +54,10 @@ func New(t testing.TB, n quorum.Size) *World {
 		w.Signers, w.Signing = append(w.Signers, signer), append(w.Signing, signer.Public())
 	}
 	var err error
-	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Delivery); err != nil {
+	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Audit, w.Delivery); err != nil {
 		t.Fatal(err)
 	}
-	w.Opener, err = share.NewOpener(w.Vault)
+	w.Opener, err = share.NewOpener(w.Vault, w.Audit)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,7 +85,11 @@ func (w *World) Seats(count int) (seats quorum.Seats) {
 // Draft returns a trade of random bytes from Author to Counterparty.
 func (w *World) Draft(t testing.TB, size int) *share.Draft {
 	t.Helper()
-	d, err := share.NewDraft(w.Author, w.Scope.Ledger, w.Counterparty.Address(), w.Bytes(size), w.Now, w.Rand)
+	body := w.Bytes(size)
+	if w.Form == share.FirstForm {
+		return FirstDraftFrom([32]byte(w.Bytes(32)), w.Author, w.Scope.Ledger, w.Counterparty.Address(), body, w.Now)
+	}
+	d, err := share.NewDraft(w.Author, w.Scope.Ledger, w.Counterparty.Address(), body, w.Now, w.Rand)
 	if err != nil {
 		t.Fatal(err)
 	}

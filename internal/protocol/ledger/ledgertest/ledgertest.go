@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -62,6 +63,15 @@ func WithLongNames(t testing.TB, seats int) *Ledger {
 
 // AtFirstVersion is New for a ledger that is founded at version 1 of the protocol.
 func AtFirstVersion(t testing.TB, seats int) *Ledger { return found(t, seats, 3, "") }
+
+// AtSecondVersion is New for a ledger that is founded at version 2, whose trades have the first form.
+func AtSecondVersion(t testing.TB, seats int) *Ledger { return found(t, seats, 4, "") }
+
+// Rise allows this build's version of the protocol, and runs the handover that brings it in.
+func (l *Ledger) Rise() {
+	l.Add(ledger.Proposal{Notes: []ledger.Note{l.Decree(ledger.Decree{Act: ledger.AllowVersion, Protocol: committee.Version})}})
+	l.Handover()
+}
 
 func found(t testing.TB, seats, format int, padding string) *Ledger {
 	l := &Ledger{
@@ -243,20 +253,25 @@ func (l *Ledger) step(silent []int) ledger.Proposal {
 	return p
 }
 
-// Draft returns a new trade.
+// Draft returns a new trade, in the form that the sitting committee takes.
 func (l *Ledger) Draft() *share.Draft {
-	d, err := share.NewDraft(l.Member, l.State.Ledger, l.Member.Address(), []byte(rand.Text()), time.UnixMilli(int64(l.nowMs)), rand.Reader)
+	d, err := sharetest.NewDraft(l.State.Committee.Form(), l.Member, l.State.Ledger, l.Member.Address(), []byte(rand.Text()), time.UnixMilli(int64(l.nowMs)))
 	l.check(err)
 	return d
+}
+
+// Splitter returns that of the sitting committee, under the tip's roster.
+func (l *Ledger) Splitter() *share.Splitter {
+	c := l.State.Committee
+	splitter, err := share.NewSplitter(l.State.Scope(c.Epoch), c.Vault[0], c.AuditKey(), c.DeliveryKeys())
+	l.check(err)
+	return splitter.Under(l.State.Tip.Roster.Number)
 }
 
 // Offer returns a batch of the drafts with a bare quorum's acks. The last of
 // those refuses the trades in spoiled, which then do not count.
 func (l *Ledger) Offer(spoiled batch.Bitmap, drafts ...*share.Draft) ledger.Offer {
-	c := l.State.Committee
-	scope := l.State.Scope(c.Epoch)
-	splitter, err := share.NewSplitter(scope, c.Vault[0], c.DeliveryKeys())
-	l.check(err)
+	splitter := l.Splitter()
 	var splits []*share.Split
 	for _, d := range drafts {
 		splits = append(splits, splitter.Split(d))

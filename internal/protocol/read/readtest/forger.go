@@ -8,17 +8,9 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/read"
 )
-
-// CounterpartyKey returns the secret with which a trade's counterparty reads it.
-// It takes only r and the address, which the author and every grant holder know.
-func CounterpartyKey(d *share.Draft) group.Scalar {
-	shared := sharetest.Times(d.Secret, d.To.Read)
-	return group.HashToScalar(digest.CounterpartyKey, shared[:], d.R[:])
-}
 
 // Forge returns answers in a seat's name from someone who knows the secret p of the
 // query's reader key, and no dealer's secret. There is one for each guess at the

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/merkle"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/crypto/vault"
 	"tidewater.example/sealed/internal/protocol/attest"
@@ -104,8 +105,14 @@ type place struct {
 }
 
 // New returns a World with n seats.
-func New(t testing.TB, n quorum.Size) *World {
-	g := &genesis.Genesis{Version: genesis.Version, Name: "test", RoundSeconds: 900}
+func New(t testing.TB, n quorum.Size) *World { return found(t, n, genesis.Version) }
+
+// AtSecondVersion is New for a ledger that is founded at version 2 of the protocol, whose
+// trades have the first form. It rises at the first Handover after Protocol is set.
+func AtSecondVersion(t testing.TB, n quorum.Size) *World { return found(t, n, 4) }
+
+func found(t testing.TB, n quorum.Size, format int) *World {
+	g := &genesis.Genesis{Version: format, Name: "test", RoundSeconds: 900}
 	g.Authority = genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{Authority.Public()}}
 	_, settlement := Settlement.GrantKey()
 	_, regulator := Regulator.GrantKey()
@@ -162,7 +169,7 @@ func (w *World) HandoverAgo(age time.Duration) {
 		next.Seats = append(next.Seats, committee.Seat{Node: pool[0], Signing: signer.Public(), Delivery: new(group.Point).BaseMul(&y).Encode()})
 	}
 	var err error
-	e.splitter, err = share.NewSplitter(w.chain.Scope(number), next.Vault[0], next.DeliveryKeys())
+	e.splitter, err = share.NewSplitter(w.chain.Scope(number), next.Vault[0], next.AuditKey(), next.DeliveryKeys())
 	w.must(err)
 	body := ledger.Body{Next: next, Certificate: committeetest.Certify(w.chain.Ledger, w.chain.Committee, f)}
 	w.append(&Block{Block: &ledger.Block{Header: ledger.Header{Next: next.Hash()}, Body: body}})
@@ -215,18 +222,25 @@ func (w *World) Committee(epoch uint64) ([]byte, error) {
 	return proven.Encode(), nil
 }
 
-// Splitter returns that of the sitting committee.
+// Splitter returns that of the sitting committee, under the last block's roster.
 func (w *World) Splitter() *share.Splitter {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	return w.epochs[len(w.epochs)-1].splitter
+	return w.epochs[len(w.epochs)-1].splitter.Under(w.chain.Tip.Roster.Number)
+}
+
+// Form returns the form of a trade that the sitting committee takes.
+func (w *World) Form() share.Form {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.chain.Committee.Form()
 }
 
 // Draft returns a trade of random bytes from Author to Counterparty.
 func (w *World) Draft(size int) *share.Draft {
 	body := make([]byte, size)
 	crand.Read(body)
-	d, err := share.NewDraft(Author, w.Verifier.Ledger(), Counterparty.Address(), body, time.Now(), crand.Reader)
+	d, err := sharetest.NewDraft(w.Form(), Author, w.Verifier.Ledger(), Counterparty.Address(), body, time.Now())
 	w.must(err)
 	return d
 }
@@ -292,7 +306,7 @@ func (w *World) Order(forged quorum.Seats, prepared ...*batch.Prepared) *Block {
 		b.holdings = append(b.holdings, h)
 	}
 	for index := range entry.Certificate.Accepted(w.Size).Each() {
-		if id := b.Manifest.ID(index); w.saved[id].block == nil {
+		if id := b.Manifest.ID(index); w.saved[id].block == nil && w.chain.Tip.Counts(&b.Manifest.Header) {
 			w.saved[id] = place{b, index}
 			entry.Counted.Set(index)
 		}
