@@ -13,7 +13,8 @@ import (
 
 // An entry is what the queue holds under one key. Its exported fields are its record's label, as JSON.
 type entry struct {
-	Reference string    `json:"reference"` // as its caller spelled it
+	Reference string    `json:"reference"`        // as its caller spelled it
+	Former    string    `json:"former,omitempty"` // the reference that an earlier build took, if that is no valid key now
 	To        string    `json:"to,omitempty"`
 	Address   Address   `json:"address,omitzero"` // if To is empty
 	QueuedAt  time.Time `json:"queued_at"`

@@ -43,6 +43,13 @@ func (a *Acceptance) checkOpen(ctx context.Context, m *Member) error {
 
 // place is Place for the order of an entry, which may be nil. It also judges an acceptance by its deadline.
 func (e *entry) place(ctx context.Context, m *Member, order Order) (_ *Receipt, repeated bool, _ error) {
+	if e != nil && e.Former != "" {
+		former := order
+		former.Reference = e.Former
+		if receipt, err := m.Outcome(ctx, former); receipt != nil || !errors.Is(err, code.Malformed) {
+			return receipt, receipt != nil, err
+		}
+	}
 	receipt, repeated, err := m.Place(ctx, order)
 	err = e.judge(receipt, err)
 	if e == nil || e.Offer == nil || e.Reference == e.Offer.Reference || !errors.Is(err, code.ExpiredOffer) {

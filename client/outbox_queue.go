@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -65,7 +66,12 @@ var ErrNotQueued = code.UnknownID.Errorf("the entry waits in the outbox no more"
 func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 	key, err := BareKey(r.Reference)
 	if err != nil {
-		return Queued{}, err
+		imported, found, _ := o.Find(ctx, importedKey(r.Reference)) // any failure leaves the refusal
+		if !found || imported.Failure != nil {
+			return Queued{}, err
+		}
+		key = imported.Key
+		r.Reference = key
 	}
 	if err := o.member.CheckKey(key); err != nil {
 		return Queued{}, err
@@ -104,18 +110,17 @@ func (o *Outbox) AddWithdrawal(ctx context.Context, key string) (Queued, error) 
 }
 
 // Import is Add for a request that an earlier build has taken, at a given time and perhaps with a failure. It refuses nothing, so that
-// no such request is lost: one whose key is not valid now, or has another order, is kept under a key that is made up for List.
+// no such request is lost. One whose reference is no valid key now is saved under a key that follows from it, unless that build has saved it.
 func (o *Outbox) Import(ctx context.Context, r Request, queuedAt time.Time, failure *Failure) error {
 	ours := entryOf(r)
 	ours.Watched, ours.QueuedAt, ours.Failure = true, queuedAt, failure
 	if failure != nil {
 		ours.body = nil
 	}
-	sum := sha256.Sum256([]byte(r.Reference))
-	spare := fmt.Sprintf("sealed/imported/%x", sum[:8])
+	spare := importedKey(r.Reference)
 	key, err := BareKey(r.Reference)
 	if err != nil {
-		key = spare
+		key, ours.Reference, ours.Former = spare, spare, r.Reference
 	}
 	_, err = transact(ctx, o, func(tx *queue.Tx) (*entry, error) {
 		for _, key := range []string{key, spare} {
@@ -132,6 +137,11 @@ func (o *Outbox) Import(ctx context.Context, r Request, queuedAt time.Time, fail
 		return nil, tx.Sync()
 	})
 	return err
+}
+
+func importedKey(reference string) string {
+	sum := sha256.Sum256([]byte(reference))
+	return fmt.Sprintf("sealed/imported/%x", sum[:16])
 }
 
 // Send makes one attempt at an entry, and answers as [Member.Place] or [Member.Withdraw] does.
@@ -152,6 +162,10 @@ func (o *Outbox) Send(ctx context.Context, q Queued) (_ *Receipt, repeated bool,
 func (o *Outbox) Outcome(ctx context.Context, r Request) (*Receipt, error) {
 	e := entryOf(r)
 	receipt, err := o.member.Outcome(ctx, e.order(o.member))
+	if _, invalid := BareKey(r.Reference); invalid != nil && errors.Is(err, code.Malformed) {
+		e.Reference = importedKey(r.Reference)
+		receipt, err = o.member.Outcome(ctx, e.order(o.member))
+	}
 	return receipt, e.judge(receipt, err)
 }
 

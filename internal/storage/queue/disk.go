@@ -41,7 +41,9 @@ func IsFull(err error) bool {
 }
 
 // IsDenied reports whether an error says that this user may not write the file.
-func IsDenied(err error) bool { return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) }
+func IsDenied(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
+}
 
 // FileName is the name of the queue's file in its folder.
 const FileName = "queue"
