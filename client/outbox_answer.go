@@ -26,17 +26,15 @@ var refusalCodes = []Code{
 	code.BadOffer, code.ExpiredOffer, code.ForeignOffer, code.Damaged,
 }
 
-// setupCodes say that this profile can save nothing until somebody mends it or upgrades the ledger.
-var setupCodes = []Code{code.BadConfig, code.NeedsUpgrade, code.OldLedger, code.TooOld}
-
-func hasCode(err error, codes []Code) bool {
-	_, pending := errors.AsType[*PendingError](err)
-	return !pending && slices.Contains(codes, code.Of(err))
-}
+// setupCodes say that this profile can save nothing until somebody mends it, admits its key or upgrades the ledger.
+var setupCodes = []Code{code.BadConfig, code.NeedsUpgrade, code.OldLedger, code.TooOld, code.UnknownMember}
 
 // IsRefusal reports whether an error with no receipt has taken its order out of an outbox, because waiting would not mend it.
 // A refusal claims nothing about the ledger, so the caller may mend the order and give the same key again.
-func IsRefusal(err error) bool { return hasCode(err, refusalCodes) }
+func IsRefusal(err error) bool {
+	_, pending := errors.AsType[*PendingError](err)
+	return !pending && slices.Contains(refusalCodes, code.Of(err))
+}
 
 // A disposal is what becomes of an entry after an attempt.
 type disposal uint8
@@ -67,7 +65,7 @@ func disposalOf(f facts) disposal {
 		return markFailed
 	case f.receipt:
 		return eraseAnswered
-	case IsRefusal(f.err), f.broughtNow && hasCode(f.err, setupCodes):
+	case IsRefusal(f.err), f.broughtNow && slices.Contains(setupCodes, code.Of(f.err)):
 		return eraseRefused
 	}
 	return keepWaiting
@@ -163,14 +161,14 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 		a.receipt, a.repeated, a.err = e.place(ctx, m, e.order(m))
 	}
 	if a.receipt == nil {
-		a.err = m.unlessChangingKeys(before, a.err)
+		a.err = m.unlessOwnKey(before, a.err)
 	}
 	return o.conclude(ctx, e, disposalOf(facts{receipt: a.receipt != nil, err: a.err, watched: e.Watched, withdrawal: e.Withdrawal}), a)
 }
 
-// unlessChangingKeys keeps a queued order from failing because the member's own key is being replaced, which is no fault of
-// the order. It goes by the roster from before the attempt, since the decree may have come between the refusal and now.
-func (m *Member) unlessChangingKeys(before *Roster, refusal error) error {
+// unlessOwnKey keeps a queued order from failing because the member's own key is being replaced, or on the unproved word
+// of gateways that do not know that key. It goes by the roster from before the attempt, since the decree may have come between the refusal and now.
+func (m *Member) unlessOwnKey(before *Roster, refusal error) error {
 	if !errors.Is(refusal, code.UnknownMember) {
 		return refusal
 	}
@@ -181,6 +179,8 @@ func (m *Member) unlessChangingKeys(before *Roster, refusal error) error {
 		return code.Unavailable.Errorf("the member's new key is not admitted yet (%v)", refusal)
 	case api.IsKeyReplaced(refusal), listed && member && successor.Address != card.Address:
 		return code.BadConfig.Errorf("this member's key has been replaced; start again with the profile that has the new key (%v)", refusal)
+	case !IsRefusal(refusal):
+		return code.BadConfig.Errorf("every gateway refuses this member's key; ask the authority whether it is on the roster (%v)", refusal)
 	}
 	return refusal
 }

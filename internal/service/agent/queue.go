@@ -44,7 +44,7 @@ type queue struct {
 
 	mu   sync.Mutex
 	jobs map[[8]byte]*job // by their entries' serials
-	// blockage is why the profile can save nothing until somebody mends it, or nil. Any answer of the ledger ends it.
+	// blockage is why the profile can save nothing until somebody mends it, or nil. Any other result of an attempt ends it.
 	blockage error
 	schedule
 }

@@ -186,7 +186,7 @@ func (q *queue) noteSetback(j *job, setback error) {
 		q.log.Warn("trades are waiting in the outbox", "error", setback)
 	}
 	q.failures++
-	j.setback = setback
+	j.setback, q.blockage = setback, nil
 	if !blocks(setback) {
 		return
 	}

@@ -130,14 +130,18 @@ func (a *Agent) await(ctx context.Context, j *job, until time.Time) *result {
 // checkBlockage keeps new requests out of a queue that cannot drain until somebody mends the profile. It asks again
 // each time, since that may have been done.
 func (a *Agent) checkBlockage(ctx context.Context, r client.Request) error {
-	if a.queue.blockedBy() == nil {
+	blockage := a.queue.blockedBy()
+	if blockage == nil {
 		return nil
 	}
-	_, err := a.lookUpRequest(ctx, r)
-	if blocks(err) {
-		return err
-	} else if err == nil || errors.Is(err, client.ErrUnknownID) {
+	receipt, err := a.lookUpRequest(ctx, r)
+	switch {
+	case receipt != nil, errors.Is(err, client.ErrUnknownID):
 		a.queue.unblock()
+	case blocks(err):
+		return err
+	case errors.Is(err, client.ErrUnknownMember): // a look-up names no counterparty, so this is about the member's own key
+		return blockage
 	}
 	return nil
 }

@@ -86,8 +86,9 @@ func (tx *Tx) places() []*place {
 }
 
 // Body reads the body of a record that Get or All has returned.
-func (tx *Tx) Body(r Record) ([]byte, error) {
-	p := tx.live[r.Key]
+func (tx *Tx) Body(r Record) ([]byte, error) { return tx.bodyAt(tx.live[r.Key]) }
+
+func (tx *Tx) bodyAt(p *place) ([]byte, error) {
 	if p.Unreadable {
 		return nil, ErrDamaged
 	}
@@ -261,11 +262,23 @@ func (tx *Tx) scan(size int64) error {
 		if p.header.kind == kindErased {
 			continue
 		}
-		if old := tx.live[p.Key]; old != nil {
+		old := tx.live[p.Key]
+		if old == nil {
+			tx.remember(p)
+			continue
+		}
+		// A replacement was cut short. If its record is torn, it was never acknowledged, and the old one stands.
+		_, err = tx.bodyAt(p)
+		switch {
+		case err == nil:
 			replaced = append(replaced, old)
 			tx.forget(old)
+			tx.remember(p)
+		case errors.Is(err, ErrDamaged):
+			replaced = append(replaced, p)
+		default:
+			return err
 		}
-		tx.remember(p)
 	}
 	if size > tx.end { // a record that was never written whole, and so never acknowledged
 		if err := tx.file.Truncate(tx.end); err != nil {
