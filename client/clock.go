@@ -31,5 +31,29 @@ func (m *Member) Now(ctx context.Context) (time.Time, error) {
 	case err != nil || time.Since(blockTime(tip)).Abs() <= clockSlack:
 		return time.Now(), nil
 	}
+	m.ledger.noteLedgerTime(blockTime(tip), time.Now())
 	return blockTime(tip), nil
+}
+
+// Clock returns this machine's time, and whether it has been corrected because a block has shown it to be wrong.
+// Unlike Now, it makes no call.
+func (m *Member) Clock() (t time.Time, corrected bool) {
+	return m.ledger.now(), m.ledger.skew.Load() != 0
+}
+
+func (l *Ledger) now() time.Time { return time.Now().Add(time.Duration(l.skew.Load())) }
+
+// noteLedgerTime corrects the clock by the time of a block that has just been seen. It was sealed
+// after this machine's time since, which is zero if the block may be of any age.
+func (l *Ledger) noteLedgerTime(block, since time.Time) {
+	now := time.Now()
+	switch {
+	case block.After(now.Add(clockSlack)) && (!since.IsZero() || block.After(l.now())):
+		l.skew.Store(int64(block.Sub(now)))
+	case since.IsZero():
+	case block.Before(since.Add(-clockSlack)):
+		l.skew.Store(int64(block.Sub(since)))
+	default:
+		l.skew.Store(0)
+	}
 }

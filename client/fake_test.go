@@ -60,6 +60,7 @@ type fake struct {
 type vice struct {
 	gate      func(ctx context.Context, procedure string) error // runs before the call
 	receipt   func(honest []byte) ([]byte, error)               // runs once the trade is saved
+	submit    func() *api.SubmitResponse                        // answers in place of the ledger
 	blocks    func(*api.BlocksResponse)
 	part      func(*api.ManifestPartResponse)
 	answers   func(*api.ReadResponse)
@@ -205,6 +206,15 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 	if n != nil && r.HintedEpoch > s.Epoch {
 		n.claimed.Store(true)
 		return &api.SubmitResponse{Completion: n.coming.Load().Completion()}, nil
+	}
+	if forge := f.get().submit; forge != nil {
+		return forge(), nil
+	}
+	blocks := f.world.Blocks()
+	tip := blocks[len(blocks)-1]
+	_, unsaved := f.world.Receipt(s.Commitment.ID())
+	if unsaved != nil && s.Epoch == f.world.Epoch() && s.Commitment.Roster < tip.Header.Roster.Number {
+		return &api.SubmitResponse{StaleRoster: wire.Marshal(tip.Sealed())}, nil
 	}
 	if _, err := f.world.Save(0, s); err != nil {
 		return nil, err

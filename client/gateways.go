@@ -86,9 +86,6 @@ func (l *Ledger) useGiven(r *Roster) {
 
 // forget has a disowned roster no longer outrank others. Its gateways stay until one of those comes, which they may have to bring.
 func (l *Ledger) forget(r *Roster) {
-	if seen := l.named.Load(); seen != nil && seen.roster == r {
-		l.named.CompareAndSwap(seen, nil)
-	}
 	l.listMu.Lock()
 	defer l.listMu.Unlock()
 	if l.ordered == r {
@@ -201,7 +198,7 @@ func (m *Member) learnRoster(named RosterRef) {
 		return
 	}
 	if r := l.Roster(); r.Speaks(l.verifier, named) {
-		l.noteNamed(r, named)
+		l.useNamed(r, named)
 		return
 	}
 	if l.watch.fetching.Swap(true) {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/rand"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -31,8 +30,12 @@ const (
 // store it with the order, and pass the same key in every attempt. [Member.NewKey] also corrects the clock.
 func NewKey() string { return newKey(time.Now()) }
 
-// NewKey is the function of that name, but corrects this machine's clock by what the ledger has shown. It makes no call.
-func (m *Member) NewKey() string { return newKey(m.ledger.now()) }
+// NewKey is the function of that name, but goes by [Member.Clock]. It makes no call. Just after a lost key of the
+// member was replaced, it dates the key up to ten minutes ahead, so that the order is not refused with ErrLostKey.
+func (m *Member) NewKey() string {
+	now := m.ledger.now()
+	return newKey(later(now, m.pastLostCards(now)))
+}
 
 func newKey(t time.Time) string {
 	return keyPrefix + t.UTC().Format(keyTimeLayout) + "/" + rand.Text()
@@ -132,7 +135,7 @@ func parseKey(text string) (orderKey, error) {
 // birth is the first part of the ID of the key's trade.
 func (k orderKey) birth() uint32 {
 	if !k.dated {
-		return math.MaxUint32
+		return share.Undated
 	}
 	return share.BirthAt(k.time)
 }
@@ -160,6 +163,3 @@ func (m *Member) CheckKey(key string) error {
 	}
 	return nil
 }
-
-// now returns this machine's time, corrected by what the ledger has shown of its own.
-func (l *Ledger) now() time.Time { return time.Now().Add(time.Duration(l.skew.Load())) }

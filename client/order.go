@@ -2,57 +2,40 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/crypto/share"
 )
 
 // An Order is a trade as its caller means it, whichever keys the two parties have.
 type Order struct {
+	// Reference is the order's key. It names this one order of the member for ever. See [NewKey] and [KeyTime].
 	Reference string
-	To        string
-	Address   Address
-	Body      func(from, to Address) ([]byte, error)
-	Typed     bool
-	Check     func(context.Context) error
+	// Typed says that the key is text from a person, a file or a header, so that its [BareKey] is meant.
+	// Otherwise a key that is not bare is ErrMalformed.
+	Typed bool
+
+	// To is the counterparty's name on the roster. If it is empty, Address names the counterparty.
+	To      string
+	Address Address
+
+	// Body returns the trade for the parties' addresses. It must depend on nothing else, because it is called
+	// again with the addresses of a saved trade, to tell a repeat from another order.
+	Body func(from, to Address) ([]byte, error)
+
+	// Check, unless it is nil, runs before a trade is sent, and may refuse it, as for a deadline that has
+	// passed. Its error is returned only once the key is proven to have no trade.
+	Check func(ctx context.Context) error
 }
 
-var errNoOrderKeys = code.OldLedger.Errorf("this build cannot save under a key")
+// finalCodes are those of the errors that a repeat cannot change.
+var finalCodes = []Code{code.Replayed, code.Ended, code.WrittenOff, code.ExpiredOffer, code.ExpiredDraft}
 
-func (m *Member) Place(context.Context, Order) (*Receipt, bool, error) {
-	return nil, false, errNoOrderKeys
-}
-func (m *Member) Outcome(context.Context, Order) (*Receipt, error)   { return nil, errNoOrderKeys }
-func (m *Member) Withdraw(context.Context, string) (*Receipt, error) { return nil, errNoOrderKeys }
-func (m *Member) OrderID(string) (ID, error)                         { return ID{}, errNoOrderKeys }
-func (m *Member) Clock() (time.Time, bool)                           { return m.ledger.now(), false }
-
-// IsFinal reports whether an error ends its order.
+// IsFinal reports whether an error of Place, of an Outbox or of package deal settles its order. Such an error comes with
+// the receipt of the key's trade, unless it is an offer's or a draft's expiry. After any other error nothing is
+// claimed, since an earlier call may have saved the order: mend the request if need be, and repeat it under the same key.
 func IsFinal(err error) bool {
-	return slices.Contains([]Code{code.Replayed, code.Ended, code.WrittenOff, code.ExpiredOffer}, code.Of(err))
-}
-
-// keysOf returns those of the member's present or former keys that have a signing key, or nil.
-func (m *Member) keysOf(signing PublicKey) *Keys {
-	for _, keys := range m.allKeys() {
-		if keys.Address().Sign == signing {
-			return keys
-		}
-	}
-	return nil
-}
-
-// markIn returns the mark of a trade, or nil if the member did not make it with one.
-func (m *Member) markIn(t *share.Trade) *share.Mark {
-	keys := m.keysOf(t.Author)
-	if keys == nil {
-		return nil
-	}
-	mark, ok := keys.MarkOf(t)
-	if !ok {
-		return nil
-	}
-	return &mark
+	_, pending := errors.AsType[*PendingError](err)
+	return !pending && slices.Contains(finalCodes, code.Of(err))
 }

@@ -6,10 +6,12 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -37,8 +39,12 @@ type post struct {
 
 // newSimulatedGrid returns a grid that needs no socket, and so can run in simulated time. Both of its gateways are the post.
 func newSimulatedGrid(t *testing.T) (*grid, *post) {
-	w, key := readtest.New(t, 4), sign.NewKey()
-	p := &post{accepted: make(chan net.Conn), open: t.Context()}
+	return newSimulatedGridOn(t, readtest.New(t, 4))
+}
+
+func newSimulatedGridOn(t *testing.T, w *readtest.World) (*grid, *post) {
+	key := sign.NewKey()
+	p := &post{passage: arrives, accepted: make(chan net.Conn), open: t.Context()}
 	p.fake = &fake{Gateway: client.Gateway{Name: "post", Address: p.Addr().String(), Key: key.Public()}, world: w, calls: map[string]int{}, fullPages: true}
 	server := api.NewServer(key, p, p.gate, slog.New(slog.DiscardHandler))
 	go api.Serve(server, p)
@@ -53,10 +59,32 @@ func newSimulatedGrid(t *testing.T) (*grid, *post) {
 	return g, p
 }
 
-func (p *post) expect(next passage, crash func()) {
+// expect sets the passage of the next trades, and returns what was set before.
+func (p *post) expect(next passage, crash func()) (passage, func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.passage, p.crash = next, crash
+	p.passage, p.crash, next, crash = next, crash, p.passage, p.crash
+	return next, crash
+}
+
+// member returns one in a new process, which has the first roster and no file.
+func (p *post) member(g *grid, keys *client.Keys) *client.Member {
+	return g.connect(g.t, client.Options{Roster: g.first, Dial: p.dial, Patience: time.Second}).Member(keys)
+}
+
+// Tip has an empty block sealed if a member wants a later one, as dealers do.
+func (p *post) Tip(ctx context.Context, r *api.TipRequest) (*api.TipResponse, error) {
+	blocks := p.world.Blocks()
+	if wanted := r.WantedTimeMs; wanted > blocks[len(blocks)-1].Header.TimeMs && wanted <= uint64(time.Now().UnixMilli()) {
+		emptyBlock(p.world)
+	}
+	return p.fake.Tip(ctx, r)
+}
+
+// emptyBlock seals one that changes nothing.
+func emptyBlock(w *readtest.World) {
+	blocks := w.Blocks()
+	w.Decree(&ledger.Decree{Act: ledger.ChangeMembers, Roster: blocks[len(blocks)-1].Header.Roster})
 }
 
 func (p *post) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {

@@ -31,7 +31,7 @@ type Receipt struct {
 	// Unanchored says that only the chain key vouches for the receipt's committee, so a thief of that key's
 	// old shares could have forged it. Only VerifyReceipt sets it. [Anchor.VerifyReceipt] rules that out.
 	Unanchored bool
-	// Repeated says that the trade was saved before the call that gave this receipt. Only an Outbox sets it.
+	// Repeated says that the trade was saved before the call that gave this receipt. Only the calls that take a key set it.
 	Repeated bool
 
 	ledger   digest.Hash
@@ -39,8 +39,8 @@ type Receipt struct {
 	verified *ledger.Receipt
 	voters   interface{ Voters() *ledger.VotersProof } // shared by the receipts of an epoch
 
-	confirmed bool           // a later committee has said that its block is on the ledger
-	to        func() Address // gives the counterparty, if Save returned the receipt; a function, so that printing shows no party
+	confirmed bool          // a later committee has said that its block is on the ledger
+	sent      func() *Trade // gives the trade with no body, if Save returned the receipt; a function, so that printing shows no party
 }
 
 // carriedVoters is the proof of a committee that came with a receipt.

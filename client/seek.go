@@ -104,7 +104,7 @@ func (m *Member) askForBlock(ctx context.Context, g *gateway, t time.Time) {
 func (m *Member) headerAt(ctx context.Context, height uint64) (*ledger.Header, error) {
 	return anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*ledger.Header, error) {
 		since := m.ledger.verifier.Pin().Epoch
-		blocks, err := m.blocksFrom(ctx, g, &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: height}, Limit: 1})
+		blocks, err := m.blocksFrom(ctx, g, &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: height}, Limit: 1, MaxBytes: 1}) // with no manifests
 		if err != nil {
 			return nil, err
 		}

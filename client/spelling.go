@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -12,8 +11,9 @@ import (
 // Spellings lists the ways in which files and HTTP libraries write one reference: bare or in quotes, after a byte order
 // mark or a space, and before a line's end or a space, with its accents composed or apart.
 // The bare one is first. One that is odder than these is not among its own.
+// Builds before version 4 stored a reference as it was given, so the list of old references is asked for each.
 func Spellings(reference string) (all []string) {
-	bare := strings.TrimFunc(reference, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
+	bare := strings.TrimFunc(reference, isPadding)
 	if inner, err := strconv.Unquote(bare); err == nil && bare[0] == '"' && inner != "" {
 		bare = inner
 	}

@@ -54,6 +54,15 @@ type (
 // MaxBody is the size of the largest trade.
 const MaxBody = share.MaxBody
 
+// The reasons why a saved trade binds nobody, as far as its parties go.
+const (
+	UnknownAuthor       = member.UnknownAuthor
+	RetiredAuthor       = member.RetiredAuthor
+	UnknownCounterparty = member.UnknownCounterparty
+	RetiredCounterparty = member.RetiredCounterparty
+	WrongReadKey        = member.WrongReadKey
+)
+
 // The roads. Only tests and drills should need another than AnyRoad.
 const (
 	AnyRoad   = read.AnyRoad   // the cheapest that works

@@ -48,7 +48,7 @@ func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
 	if saved.Malformed {
 		return Verdict{Kind: KindMalformed}, nil
 	}
-	parties, err := roster.Parties(saved.Author, saved.To, saved.Roster)
+	parties, err := saved.Parties(roster)
 	if err != nil {
 		return Verdict{}, err
 	}

@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/profiles"
+)
+
+// WithFirstCard returns a copy of m that takes the owner's word that no key without a time, from before the card with this
+// signing key, will come again. Such keys then skip the earlier cards. If the word is false, that order is saved twice.
+//
+// That spares each such order a proof of absence for each retired card, and lets a member that has lost a key use them again.
+// It is off because only the owner can give that word. Dated keys need none. See journal/order-keys.md.
+func (m *Member) WithFirstCard(key PublicKey) *Member {
+	settled := *m
+	settled.firstCard = key
+	return &settled
+}
+
+// SetFirstCard proves that the member's key is in force, and writes it into the profile as first_card, which
+// [Open] passes to WithFirstCard from then on. Every order from before that key must have had its answer.
+func (m *Member) SetFirstCard(ctx context.Context) (PublicKey, error) {
+	if m.profile == "" {
+		return PublicKey{}, code.BadConfig.Errorf("the member was not opened from a profile; use WithFirstCard")
+	}
+	s, err := m.provenStanding(ctx)
+	if err != nil {
+		return PublicKey{}, err
+	}
+	card, inForce := s.holds(m.Address())
+	if !inForce {
+		return PublicKey{}, code.UnknownMember.Errorf("this profile's key is not on the roster in force; set first_card once the authority has admitted it")
+	}
+	return card.Sign, profiles.SetFirstCard(m.profile, card.Sign)
+}
+
+// NeedsUpgrade reports whether Place would fail with ErrNeedsUpgrade: the member was admitted before version 4
+// of the protocol, and has no list of old references. On an earlier ledger the error is ErrOldLedger.
+func (m *Member) NeedsUpgrade(ctx context.Context) (bool, error) {
+	s, err := m.provenStanding(ctx)
+	if err != nil {
+		return false, err
+	}
+	own, err := mayOrder(s, m.Address(), orderKey{})
+	if err != nil {
+		return false, err
+	}
+	return m.needsUpgrade(ctx, s, append(slices.Clip(m.cardsBefore(s.roster, own)), own)[0])
+}
+
+func (m *Member) provenStanding(ctx context.Context) (standing, error) {
+	tip, err := m.freshTip(ctx)
+	if err != nil {
+		return standing{}, err
+	}
+	return m.standingAt(ctx, tip)
+}
+
+// needsUpgrade is NeedsUpgrade for the member whose oldest card is given. It
+// searches the ledger only for a member that joined one which was founded before version 4, and only once.
+func (m *Member) needsUpgrade(ctx context.Context, s standing, oldest Card) (bool, error) {
+	if m.ledger.genesis.Protocol() >= committee.KeyedVersion {
+		return false, nil
+	}
+	_, _, listed, err := m.oldTrade("")
+	if err != nil || listed {
+		return false, err
+	}
+	start, err := m.startOf(ctx, max(oldest.Since, 1), s.header)
+	return err == nil && start.Version < committee.KeyedVersion, err
+}
+
+// earlierCards remembers the cards that a member had before its own, since finding them reads the whole roster.
+type earlierCards struct {
+	mu    sync.Mutex
+	since uint64 // of the member's own card when they were found
+	cards []Card
+}
+
+// cardsBefore returns the cards that the member had before its own, which is in force under a roster that r covers.
+// They never change. The caller must not change them either.
+func (m *Member) cardsBefore(r *Roster, own Card) []Card {
+	e := m.earlier
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.since != own.Since {
+		e.since, e.cards = own.Since, r.CardsBefore(own)
+	}
+	return e.cards
+}
+
+// dateRetirements gives retired cards the times that a key needs. A key with no time needs none.
+// A dated one needs them back to the first card that cannot have saved it, so the older ones are left out.
+func (m *Member) dateRetirements(ctx context.Context, s standing, cards []Card, key orderKey) ([]retiredCard, error) {
+	retired := make([]retiredCard, len(cards))
+	for i, card := range slices.Backward(cards) {
+		retired[i].Card = card
+		if !key.dated {
+			continue
+		}
+		start, err := m.startOf(ctx, card.Until, s.header)
+		if err != nil {
+			return nil, err
+		}
+		retired[i].retiredAt = start.Time()
+		if !retired[i].mayHaveSaved(key) {
+			return retired[i:], nil
+		}
+	}
+	return retired, nil
+}
+
+// pastLostCards returns the time of a key that is ripe now, and that no lost card can have saved. It makes
+// no call, so it returns zero for a member that has lost none by the roster at hand.
+func (m *Member) pastLostCards(now time.Time) time.Time {
+	r := m.ledger.Roster()
+	own, _ := r.ByKey(m.Address().Sign)
+	for _, card := range slices.Backward(r.CardsBefore(own)) {
+		if m.keysOf(card.Sign) != nil {
+			continue
+		}
+		start, known := m.ledger.starts.get(card.Until)
+		if retired := start.Time().Add(time.Second); known && retired.Before(now) { // a key's time has whole seconds
+			return retired.Add(keyLead)
+		}
+		return now.Add(keyLead)
+	}
+	return time.Time{}
+}
+
+// rosterStarts remembers the first block under some rosters, by their numbers. Those are facts of the ledger, which never change.
+type rosterStarts struct {
+	searching *semaphore.Weighted // lets one call search for all
+	load      func()              // reads the file, the first time that it is called
+	known     sync.Map
+}
+
+func (l *Ledger) openRosterStarts() {
+	l.starts.searching = semaphore.NewWeighted(1)
+	l.starts.load = sync.OnceFunc(func() {
+		for _, start := range profiles.ReadRosterStarts(l.options.RosterStarts, l.ID()) {
+			l.starts.known.Store(start.Roster, start)
+		}
+	})
+}
+
+func (r *rosterStarts) get(number uint64) (profiles.RosterStart, bool) {
+	r.load()
+	start, ok := r.known.Load(number)
+	if !ok {
+		return profiles.RosterStart{}, false
+	}
+	return start.(profiles.RosterStart), true
+}
+
+// startOf describes the first block under a roster or a later one, given some such block. Every copy of a profile
+// must take this very block's time as that of a retirement, or the copies would ask different cards.
+func (m *Member) startOf(ctx context.Context, roster uint64, late *ledger.Header) (profiles.RosterStart, error) {
+	l := m.ledger
+	if start, ok := l.starts.get(roster); ok {
+		return start, nil
+	}
+	if l.starts.searching.Acquire(ctx, 1) != nil {
+		return profiles.RosterStart{}, outOfTime(ctx, "before the member's cards were dated")
+	}
+	defer l.starts.searching.Release(1)
+	if start, ok := l.starts.get(roster); ok {
+		return start, nil
+	}
+	first, err := m.firstBlockUnder(ctx, roster, late)
+	if err != nil {
+		return profiles.RosterStart{}, err
+	}
+	version, err := m.versionOf(ctx, first.Epoch)
+	if err != nil {
+		return profiles.RosterStart{}, err
+	}
+	start := profiles.RosterStart{Roster: roster, TimeMs: first.TimeMs, Version: version}
+	l.starts.known.Store(roster, start)
+	if path := l.options.RosterStarts; path != "" {
+		_ = profiles.AddRosterStart(path, l.ID(), start) // a full disk is no reason to hold up a trade
+	}
+	return start, nil
+}
+
+// firstBlockUnder returns the header of the first block whose roster has this number or a later one, given some such block.
+// It goes back in steps that double, and then bisects, so that a recent change does not depend on an archive.
+func (m *Member) firstBlockUnder(ctx context.Context, roster uint64, late *ledger.Header) (*ledger.Header, error) {
+	for early, step := uint64(0), uint64(1); late.Height-early > 1; step = min(2*step, late.Height) {
+		h, err := m.headerAt(ctx, late.Height-min(step, (late.Height-early)/2))
+		switch {
+		case err != nil:
+			return nil, err
+		case h.Roster.Number >= roster:
+			late = h
+		default:
+			early = h.Height
+		}
+	}
+	return late, nil
+}
+
+// versionOf returns the version of the protocol in an epoch.
+func (m *Member) versionOf(ctx context.Context, epoch uint64) (uint32, error) {
+	l := m.ledger
+	return anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (version uint32, err error) {
+		err = l.knowing(ctx, g, m.credential, func() error {
+			c, err := l.verifier.Committee(epoch)
+			if err == nil {
+				version = c.Version
+			}
+			return err
+		})
+		return version, err
+	})
+}

@@ -1,0 +1,449 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/sale"
+)
+
+// Place saves an order, unless its key has a trade, and returns the receipt of the one trade that the key has. The ledger
+// decides that, so the order may be repeated at any time, from any copy of the profile, and after either party's keys have
+// been replaced. It is repeated if another call saved it.
+//
+// An error that comes with a receipt is final:
+//
+//   - ErrReplayed: the key has a trade that binds, with another body or counterparty.
+//   - ErrEnded: the key's trade binds nobody, as after Withdraw. The order needs a new key.
+//   - ErrWrittenOff: the key's trade is lost, and may be this order. Ask the counterparty.
+//
+// Any other error claims nothing, since an earlier call may have saved the order. Repeat it under the same key, with
+// a mended body or counterparty if need be, or call Withdraw. It is a *PendingError if the ledger gave no answer.
+func (m *Member) Place(ctx context.Context, o Order) (_ *Receipt, repeated bool, _ error) {
+	if err := o.checkFields(); err != nil {
+		return nil, false, err
+	}
+	receipt, err := (&placement{member: m, order: o, intent: toSave}).run(ctx)
+	return receipt, receipt != nil && receipt.Repeated, err
+}
+
+// Outcome gives the answer that Place would, but sends no trade. If the key has none, the
+// error is ErrUnknownID. That is true only of this moment, since a trade may be in flight.
+func (m *Member) Outcome(ctx context.Context, o Order) (*Receipt, error) {
+	if err := o.checkFields(); err != nil {
+		return nil, err
+	}
+	return (&placement{member: m, order: o, intent: toAsk}).run(ctx)
+}
+
+// Withdraw gives an order up. With no error, no trade that binds will ever be saved under the key, whichever copies of the order
+// are still in flight or queued. It saves a trade that binds nobody, and returns the receipt of that.
+//
+// If the order has won, the error is ErrReplayed, with the receipt of its trade. Other errors are as for Place.
+func (m *Member) Withdraw(ctx context.Context, key string) (*Receipt, error) {
+	o := Order{Reference: key, Body: func(_, _ Address) ([]byte, error) { return []byte{0}, nil }}
+	receipt, err := (&placement{member: m, order: o, intent: toEnd}).run(ctx)
+	switch {
+	case receipt == nil:
+		return nil, err
+	case errors.Is(err, code.Ended):
+		return receipt, nil
+	case errors.Is(err, code.Replayed):
+		return receipt, code.Replayed.Errorf("the order was saved as trade %v, which binds, so it cannot be withdrawn", receipt.ID)
+	}
+	return receipt, err
+}
+
+// OrderID returns the ID that a bare key's trade has, if the member's present key saves it. It makes no call.
+func (m *Member) OrderID(key string) (ID, error) {
+	k, err := parseKey(key)
+	if err != nil {
+		return ID{}, err
+	}
+	return m.ledger.slot(m.keys, k).ID(), nil
+}
+
+func (l *Ledger) slot(keys *Keys, k orderKey) share.Slot {
+	return keys.Slot(l.verifier.Ledger(), k.birth(), k.text)
+}
+
+func (o *Order) checkFields() error {
+	switch {
+	case o.Body == nil:
+		return code.Malformed.Errorf("the order has no Body")
+	case o.To == "" && o.Address == Address{}:
+		return code.Malformed.Errorf("the order names no counterparty")
+	case o.To != "" && o.Address != Address{}:
+		return code.Malformed.Errorf("the order names its counterparty both by name and by address; give one")
+	}
+	return nil
+}
+
+// An intent is what a placement does with an empty slot.
+type intent int
+
+const (
+	toSave intent = iota // it saves the order there
+	toEnd                // it saves a trade there that binds nobody
+	toAsk                // it leaves the slot empty
+)
+
+// A placement is one call of Place, Withdraw or Outcome.
+type placement struct {
+	member *Member
+	order  Order
+	intent intent
+
+	key    orderKey
+	slot   share.Slot     // of the present card
+	proved bool           // the call has proved the tip, so a refusal is not for want of news
+	drafts []*share.Draft // that the call has sent
+}
+
+// A refusal is an error that the SDK has decided on. Any other comes from a call that failed.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() error { return r.error }
+
+// errNeedsProof ends a try that would refuse the order by a header which may be stale.
+var errNeedsProof = errors.New("the tip must be proved first")
+
+// run returns a receipt exactly if its error is nil or final.
+func (p *placement) run(ctx context.Context) (*Receipt, error) {
+	ctx, stop := p.member.timed(ctx)
+	defer stop()
+	receipt, err := p.place(ctx)
+	if r, refused := errors.AsType[refusal](err); refused {
+		return nil, r.error
+	}
+	if receipt == nil {
+		return nil, &PendingError{ID: p.slot.ID(), Err: unconfirmedAsOutage(err)}
+	}
+	return receipt, err
+}
+
+func (p *placement) place(ctx context.Context) (*Receipt, error) {
+	m := p.member
+	old, isOld, err := p.readKey()
+	if err != nil {
+		return nil, refusal{err}
+	}
+	if isOld {
+		return p.answerOld(ctx, old)
+	}
+	saved, err := m.firstHeader(ctx, new(p.slot.ID()))
+	if err != nil {
+		return nil, err
+	}
+	header := m.ledger.newest.Load()
+	if saved != nil { // no quorum answers, but the trade's own header will do
+		header = &saved.verified.Header
+	}
+	for {
+		s, err := m.standingAt(ctx, header)
+		if err != nil {
+			return nil, err
+		}
+		receipt, err := p.try(ctx, s, saved)
+		switch err {
+		case errNewRoster:
+		case errNeedsProof:
+			if err := p.prove(ctx); err != nil {
+				return nil, err
+			}
+		default:
+			return receipt, err
+		}
+		header = m.ledger.newest.Load()
+	}
+}
+
+// readKey checks the key, unless the list of old references has it. Earlier builds took any text as a reference.
+func (p *placement) readKey() (old ID, isOld bool, _ error) {
+	text := p.order.Reference
+	spellings := []string{text}
+	var invalid error
+	if p.order.Typed {
+		text, invalid = BareKey(text)
+	}
+	if invalid == nil {
+		p.key, invalid = parseKey(text)
+		spellings = slices.Compact(append(spellings, text))
+	}
+	for _, spelling := range spellings {
+		id, found, _, err := p.member.oldTrade(spelling)
+		if found || err != nil {
+			return id, found, err
+		}
+	}
+	if invalid == nil {
+		p.slot = p.member.ledger.slot(p.member.keys, p.key)
+	}
+	return ID{}, false, invalid
+}
+
+// prove brings the Ledger's newest header up to the tip. If the key is not ripe at that, only because
+// the ledger is idle, it asks for an empty block.
+func (p *placement) prove(ctx context.Context) error {
+	m := p.member
+	if !p.proved {
+		if _, err := m.freshTip(ctx); err != nil {
+			return err
+		}
+		p.proved = true
+	}
+	if p.awaitsABlock(m.ledger.newest.Load()) {
+		_, err := m.datedTip(ctx, p.key.ripens())
+		return err
+	}
+	return nil
+}
+
+// awaitsABlock reports whether the key is not ripe at a header, and would be at a block that was sealed now.
+func (p *placement) awaitsABlock(h *ledger.Header) bool {
+	return !p.key.ripeAt(blockTime(h)) && p.key.ripeAt(p.member.ledger.now())
+}
+
+// try follows the rule under one standing. Saved is the receipt of the present card's slot, if that is known.
+func (p *placement) try(ctx context.Context, s standing, saved *Receipt) (*Receipt, error) {
+	m := p.member
+	own, err := mayOrder(s, m.Address(), p.key)
+	if err != nil && (!p.proved || errors.Is(err, code.TooEarly) && p.awaitsABlock(s.header)) {
+		return nil, errNeedsProof
+	} else if err != nil {
+		return nil, refusal{err}
+	}
+	retired := m.cardsBefore(s.roster, own)
+	if err := p.requireList(ctx, s, own, retired); err != nil {
+		return nil, err
+	}
+	if receipt, err := p.askRetired(ctx, s, own, retired); receipt != nil || err != nil {
+		return receipt, err
+	}
+	if saved == nil {
+		saved, err = p.fillSlot(ctx, s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := p.answerSlot(ctx, saved, own)
+	if receipt == nil && err == nil {
+		err = refusal{errOwnCardRetired}
+	}
+	return receipt, err
+}
+
+// requireList refuses a member that earlier builds may have saved orders for, unless it has the list of those.
+func (p *placement) requireList(ctx context.Context, s standing, own Card, retired []Card) error {
+	needs, err := p.member.needsUpgrade(ctx, s, append(slices.Clip(retired), own)[0])
+	if err == nil && needs {
+		err = refusal{code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
+			"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)}
+	}
+	return err
+}
+
+// askRetired returns the answer of the first retired card's slot that gives one. It stops at a card that it cannot ask,
+// because a later slot's answer, such as that a thief has ended the key, would hide a trade in that card's.
+func (p *placement) askRetired(ctx context.Context, s standing, own Card, cards []Card) (*Receipt, error) {
+	m := p.member
+	retired, err := m.dateRetirements(ctx, s, cards, p.key)
+	if err != nil {
+		return nil, err
+	}
+	retired, err = cardsToAsk(retired, own, p.key, m.firstCard)
+	if err != nil {
+		return nil, refusal{err}
+	}
+	for _, card := range retired {
+		keys := m.keysOf(card.Sign)
+		if keys == nil {
+			return nil, refusal{errLostKey(card, p.key)}
+		}
+		saved, err := m.savedOrAbsent(ctx, m.ledger.slot(keys, p.key).ID())
+		if err != nil {
+			return nil, err
+		}
+		if saved == nil {
+			continue
+		}
+		if receipt, err := p.answerSlot(ctx, saved, card.Card); receipt != nil || err != nil {
+			return receipt, err
+		}
+	}
+	return nil, nil
+}
+
+// fillSlot returns the receipt of the trade in the present card's slot, which it saves if there is none.
+func (p *placement) fillSlot(ctx context.Context, s standing) (*Receipt, error) {
+	m := p.member
+	draft, refused := p.draft(ctx, s)
+	if refused == nil {
+		p.drafts = append(p.drafts, draft)
+		return m.saveUnder(ctx, &Draft{trade: draft}, s.number(), false)
+	}
+	saved, err := m.savedOrAbsent(ctx, p.slot.ID()) // an earlier call may not have been refused
+	if saved != nil || err != nil {
+		return saved, err
+	}
+	// The tip is proved after the absence. If the roster still stands then, no later card has saved the order either.
+	if _, err := m.freshTip(ctx); err != nil {
+		return nil, err
+	}
+	if m.ledger.newest.outdates(s.number()) {
+		return nil, errNewRoster
+	}
+	return nil, refusal{refused}
+}
+
+// draft makes the trade for the present card's slot.
+func (p *placement) draft(ctx context.Context, s standing) (*share.Draft, error) {
+	m := p.member
+	to, err := p.counterparty(s)
+	if err != nil {
+		return nil, err
+	}
+	body, err := p.order.Body(m.Address(), to)
+	if err == nil {
+		err = sale.CheckBody(body, m.Address().Sign, to.Sign)
+	}
+	if err == nil && p.order.Check != nil {
+		err = p.order.Check(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return share.NewDraftIn(p.slot, m.keys, m.ledger.verifier.Ledger(), to, body, rand.Reader)
+}
+
+func (p *placement) counterparty(s standing) (Address, error) {
+	switch p.intent {
+	case toAsk:
+		return Address{}, code.UnknownID.Errorf("a quorum of dealers knows of no trade under this key")
+	case toEnd:
+		var seed [32]byte
+		rand.Read(seed[:])
+		return NewKeys(seed).Address(), nil
+	}
+	return counterpartyOf(s, &p.order)
+}
+
+// answerSlot returns the answer that the trade in a card's slot gives. It returns nothing for one that was saved after the
+// card's retirement, as a thief can do at any time: a later card may have found that slot empty, and saved the order.
+func (p *placement) answerSlot(ctx context.Context, saved *Receipt, card Card) (*Receipt, error) {
+	m := p.member
+	at, err := m.standingAt(ctx, &saved.verified.Header)
+	if err != nil {
+		return nil, err
+	}
+	if card, _ := at.roster.ByKey(card.Sign); at.retired(card) { // this roster may be later than the caller's
+		return nil, nil
+	}
+	f, c := finding{id: saved.ID}, &saved.verified.Commitment
+	sent := slices.IndexFunc(p.drafts, func(d *share.Draft) bool { return d.R == c.R })
+	switch {
+	case sent >= 0:
+		f.trade = tradeOfDraft(p.drafts[sent], saved)
+	case !m.keysOf(card.Sign).Authored(c):
+		f.unread = errForeign
+	default:
+		f, err = m.examine(ctx, saved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if f.trade != nil && f.trade.Author != card.Sign {
+		f = finding{id: saved.ID, unread: errForeign}
+	}
+	saved.Repeated = sent < 0
+	return p.conclude(ctx, saved, f, at)
+}
+
+// answerOld returns the answer that a trade on the list of old references gives.
+func (p *placement) answerOld(ctx context.Context, id ID) (*Receipt, error) {
+	m := p.member
+	saved, err := m.savedOrAbsent(ctx, id)
+	if err == nil && saved == nil {
+		err = refusal{code.Damaged.Errorf("the list of old references names trade %v, which is not saved; restore that list from a backup", id)}
+	}
+	if err != nil {
+		return nil, err
+	}
+	at, err := m.standingAt(ctx, &saved.verified.Header)
+	if err != nil {
+		return nil, err
+	}
+	if _, readable := m.readerKey(&saved.verified.Commitment); !readable {
+		return nil, refusal{code.LostKey.Errorf("the reference has trade %v, which a former key of the member made. This profile lacks that key, "+
+			"so it cannot tell whether the trade is this order; put the key in its folder former, or ask the counterparty or the office", id)}
+	}
+	f, err := m.examine(ctx, saved)
+	if err != nil {
+		return nil, err
+	}
+	if f.trade != nil && f.trade.From.Read == (Address{}).Read { // the first form leaves out the author's read key, which Body is given
+		card, _ := at.roster.ByKey(f.trade.Author)
+		f.trade.From.Read = card.Read
+	}
+	saved.Repeated = true
+	return p.conclude(ctx, saved, f, at)
+}
+
+// examine reads a key's trade. It fails only if a later try could read it.
+func (m *Member) examine(ctx context.Context, saved *Receipt) (finding, error) {
+	t, err := m.ReadReceipt(ctx, saved)
+	switch {
+	case errors.Is(err, code.MalformedTrade):
+		return finding{id: saved.ID, unread: code.MalformedTrade}, nil
+	case errors.Is(err, code.WrittenOff):
+		return finding{id: saved.ID, unread: code.WrittenOff}, nil
+	case err != nil:
+		return finding{}, fmt.Errorf("the key has trade %v, which cannot be read now: %w", saved.ID, err)
+	}
+	return finding{id: saved.ID, trade: t}, nil
+}
+
+// conclude holds the order against the key's trade, which was saved under a standing.
+func (p *placement) conclude(ctx context.Context, saved *Receipt, f finding, at standing) (_ *Receipt, err error) {
+	counterparty := p.order.To
+	if f.trade != nil && at.number() > 0 {
+		f.parties, err = f.trade.Parties(at.roster)
+	} else {
+		f.parties.Refusal = UnknownAuthor // no roster was in force
+	}
+	if err == nil && p.order.Address != (Address{}) && f.parties.Refusal == "" {
+		counterparty, err = p.member.nameOf(ctx, p.order.Address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := answer(f, &p.order, counterparty)
+	if err != nil {
+		return nil, refusal{fmt.Errorf("%w; the key has trade %v, which binds, and may be this order", err, saved.ID)}
+	}
+	return saved, verdict
+}
+
+// nameOf returns the member that has or had an address, or nothing. It proves the tip if the roster at hand lacks the
+// address, since an order to a member's new address repeats one to its old address.
+func (m *Member) nameOf(ctx context.Context, a Address) (string, error) {
+	card, listed := m.ledger.Roster().ByKey(a.Sign)
+	if !listed {
+		r, _, err := m.RosterInForce(ctx)
+		if err != nil {
+			return "", err
+		}
+		card, _ = r.ByKey(a.Sign)
+	}
+	if card.Address != a {
+		return "", nil
+	}
+	return card.Name, nil
+}
