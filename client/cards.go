@@ -31,11 +31,11 @@ func (m *Member) SetFirstCard(ctx context.Context) (PublicKey, error) {
 	if m.profile == "" {
 		return PublicKey{}, code.BadConfig.Errorf("the member was not opened from a profile; use WithFirstCard")
 	}
-	s, err := m.provenStanding(ctx)
+	b, err := m.provenBasis(ctx)
 	if err != nil {
 		return PublicKey{}, err
 	}
-	card, inForce := s.holds(m.Address())
+	card, inForce := b.holds(m.Address())
 	if !inForce {
 		return PublicKey{}, code.UnknownMember.Errorf("this profile's key is not on the roster in force; set first_card once the authority has admitted it")
 	}
@@ -45,28 +45,28 @@ func (m *Member) SetFirstCard(ctx context.Context) (PublicKey, error) {
 // NeedsUpgrade reports whether Place would fail with ErrNeedsUpgrade: the member was admitted before version 4
 // of the protocol, and has no list of old references. On an earlier ledger the error is ErrOldLedger.
 func (m *Member) NeedsUpgrade(ctx context.Context) (bool, error) {
-	s, err := m.provenStanding(ctx)
+	b, err := m.provenBasis(ctx)
 	if err != nil {
 		return false, err
 	}
-	own, err := mayOrder(s, m.Address(), orderKey{})
+	own, err := mayOrder(b, m.Address(), orderKey{})
 	if err != nil {
 		return false, err
 	}
-	return m.needsUpgrade(ctx, s, append(slices.Clip(m.cardsBefore(s.roster, own)), own)[0])
+	return m.needsUpgrade(ctx, b, append(slices.Clip(m.cardsBefore(b.roster, own)), own)[0])
 }
 
-func (m *Member) provenStanding(ctx context.Context) (standing, error) {
+func (m *Member) provenBasis(ctx context.Context) (basis, error) {
 	tip, err := m.freshTip(ctx)
 	if err != nil {
-		return standing{}, err
+		return basis{}, err
 	}
-	return m.standingAt(ctx, tip)
+	return m.basisAt(ctx, tip)
 }
 
 // needsUpgrade is NeedsUpgrade for the member whose oldest card is given. It
 // searches the ledger only for a member that joined one which was founded before version 4, and only once.
-func (m *Member) needsUpgrade(ctx context.Context, s standing, oldest Card) (bool, error) {
+func (m *Member) needsUpgrade(ctx context.Context, b basis, oldest Card) (bool, error) {
 	if m.ledger.genesis.Protocol() >= committee.KeyedVersion {
 		return false, nil
 	}
@@ -74,7 +74,7 @@ func (m *Member) needsUpgrade(ctx context.Context, s standing, oldest Card) (boo
 	if err != nil || listed {
 		return false, err
 	}
-	start, err := m.startOf(ctx, max(oldest.Since, 1), s.header)
+	start, err := m.startOf(ctx, max(oldest.Since, 1), b.header)
 	return err == nil && start.Version < committee.KeyedVersion, err
 }
 
@@ -99,14 +99,14 @@ func (m *Member) cardsBefore(r *Roster, own Card) []Card {
 
 // dateRetirements gives retired cards the times that a key needs. A key with no time needs none.
 // A dated one needs them back to the first card that cannot have saved it, so the older ones are left out.
-func (m *Member) dateRetirements(ctx context.Context, s standing, cards []Card, key orderKey) ([]retiredCard, error) {
+func (m *Member) dateRetirements(ctx context.Context, b basis, cards []Card, key orderKey) ([]retiredCard, error) {
 	retired := make([]retiredCard, len(cards))
 	for i, card := range slices.Backward(cards) {
 		retired[i].Card = card
 		if !key.dated {
 			continue
 		}
-		start, err := m.startOf(ctx, card.Until, s.header)
+		start, err := m.startOf(ctx, card.Until, b.header)
 		if err != nil {
 			return nil, err
 		}

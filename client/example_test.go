@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"time"
@@ -21,15 +20,13 @@ func Example() {
 
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	buyer, err := seller.Resolve(ctx, "m1")
-	if err != nil {
-		log.Fatal(err)
-	}
-	receipt, err := seller.Submit(ctx, buyer, []byte("40 kWh at 7 cents"))
-	if pending, ok := errors.AsType[*client.PendingError](err); ok {
-		log.Fatalf("look up %v later, or save its draft again", pending.ID)
+	body := func(_, _ client.Address) ([]byte, error) { return []byte("40 kWh at 7 cents"), nil }
+	order := client.Order{Reference: seller.NewKey(), To: "m1", Body: body}
+	receipt, _, err := seller.Place(ctx, order)
+	if client.IsFinal(err) {
+		log.Fatalf("the key has trade %v: %v", receipt.ID, err)
 	} else if err != nil {
-		log.Fatal(err)
+		log.Fatalf("place the order again under the key %s: %v", order.Reference, err)
 	}
 
 	trade, err := seller.Read(ctx, receipt.ID)
@@ -57,7 +54,7 @@ func ExampleOutbox() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	receipt, err := outbox.Submit(ctx, "order-17", buyer, []byte("40 kWh at 7 cents"))
+	receipt, err := outbox.Submit(ctx, "at:2027-01-04T09:30:00Z/order-17", buyer, []byte("40 kWh at 7 cents"))
 	if err != nil {
 		log.Fatal(err)
 	}

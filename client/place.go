@@ -147,11 +147,11 @@ func (p *placement) place(ctx context.Context) (*Receipt, error) {
 		header = &saved.verified.Header
 	}
 	for {
-		s, err := m.standingAt(ctx, header)
+		b, err := m.basisAt(ctx, header)
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := p.try(ctx, s, saved)
+		receipt, err := p.try(ctx, b, saved)
 		switch err {
 		case errNewRoster:
 		case errNeedsProof:
@@ -211,24 +211,24 @@ func (p *placement) awaitsABlock(h *ledger.Header) bool {
 	return !p.key.ripeAt(blockTime(h)) && p.key.ripeAt(p.member.ledger.now())
 }
 
-// try follows the rule under one standing. Saved is the receipt of the present card's slot, if that is known.
-func (p *placement) try(ctx context.Context, s standing, saved *Receipt) (*Receipt, error) {
+// try follows the rule under one basis. Saved is the receipt of the present card's slot, if that is known.
+func (p *placement) try(ctx context.Context, b basis, saved *Receipt) (*Receipt, error) {
 	m := p.member
-	own, err := mayOrder(s, m.Address(), p.key)
-	if err != nil && (!p.proved || errors.Is(err, code.TooEarly) && p.awaitsABlock(s.header)) {
+	own, err := mayOrder(b, m.Address(), p.key)
+	if err != nil && (!p.proved || errors.Is(err, code.TooEarly) && p.awaitsABlock(b.header)) {
 		return nil, errNeedsProof
 	} else if err != nil {
 		return nil, refusal{err}
 	}
-	retired := m.cardsBefore(s.roster, own)
-	if err := p.requireList(ctx, s, own, retired); err != nil {
+	retired := m.cardsBefore(b.roster, own)
+	if err := p.requireList(ctx, b, own, retired); err != nil {
 		return nil, err
 	}
-	if receipt, err := p.askRetired(ctx, s, own, retired); receipt != nil || err != nil {
+	if receipt, err := p.askRetired(ctx, b, own, retired); receipt != nil || err != nil {
 		return receipt, err
 	}
 	if saved == nil {
-		saved, err = p.fillSlot(ctx, s)
+		saved, err = p.fillSlot(ctx, b)
 	}
 	if err != nil {
 		return nil, err
@@ -241,8 +241,8 @@ func (p *placement) try(ctx context.Context, s standing, saved *Receipt) (*Recei
 }
 
 // requireList refuses a member that earlier builds may have saved orders for, unless it has the list of those.
-func (p *placement) requireList(ctx context.Context, s standing, own Card, retired []Card) error {
-	needs, err := p.member.needsUpgrade(ctx, s, append(slices.Clip(retired), own)[0])
+func (p *placement) requireList(ctx context.Context, b basis, own Card, retired []Card) error {
+	needs, err := p.member.needsUpgrade(ctx, b, append(slices.Clip(retired), own)[0])
 	if err == nil && needs {
 		err = refusal{code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
 			"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)}
@@ -252,9 +252,9 @@ func (p *placement) requireList(ctx context.Context, s standing, own Card, retir
 
 // askRetired returns the answer of the first retired card's slot that gives one. It stops at a card that it cannot ask,
 // because a later slot's answer, such as that a thief has ended the key, would hide a trade in that card's.
-func (p *placement) askRetired(ctx context.Context, s standing, own Card, cards []Card) (*Receipt, error) {
+func (p *placement) askRetired(ctx context.Context, b basis, own Card, cards []Card) (*Receipt, error) {
 	m := p.member
-	retired, err := m.dateRetirements(ctx, s, cards, p.key)
+	retired, err := m.dateRetirements(ctx, b, cards, p.key)
 	if err != nil {
 		return nil, err
 	}
@@ -282,12 +282,12 @@ func (p *placement) askRetired(ctx context.Context, s standing, own Card, cards 
 }
 
 // fillSlot returns the receipt of the trade in the present card's slot, which it saves if there is none.
-func (p *placement) fillSlot(ctx context.Context, s standing) (*Receipt, error) {
+func (p *placement) fillSlot(ctx context.Context, b basis) (*Receipt, error) {
 	m := p.member
-	draft, refused := p.draft(ctx, s)
+	draft, refused := p.draft(ctx, b)
 	if refused == nil {
 		p.drafts = append(p.drafts, draft)
-		return m.saveUnder(ctx, &Draft{trade: draft}, s.number(), false)
+		return m.saveUnder(ctx, &Draft{trade: draft}, b.number(), false)
 	}
 	saved, err := m.savedOrAbsent(ctx, p.slot.ID()) // an earlier call may not have been refused
 	if saved != nil || err != nil {
@@ -297,16 +297,16 @@ func (p *placement) fillSlot(ctx context.Context, s standing) (*Receipt, error) 
 	if _, err := m.freshTip(ctx); err != nil {
 		return nil, err
 	}
-	if m.ledger.newest.outdates(s.number()) {
+	if m.ledger.newest.outdates(b.number()) {
 		return nil, errNewRoster
 	}
 	return nil, refusal{refused}
 }
 
 // draft makes the trade for the present card's slot.
-func (p *placement) draft(ctx context.Context, s standing) (*share.Draft, error) {
+func (p *placement) draft(ctx context.Context, b basis) (*share.Draft, error) {
 	m := p.member
-	to, err := p.counterparty(s)
+	to, err := p.counterparty(b)
 	if err != nil {
 		return nil, err
 	}
@@ -323,7 +323,7 @@ func (p *placement) draft(ctx context.Context, s standing) (*share.Draft, error)
 	return share.NewDraftIn(p.slot, m.keys, m.ledger.verifier.Ledger(), to, body, rand.Reader)
 }
 
-func (p *placement) counterparty(s standing) (Address, error) {
+func (p *placement) counterparty(b basis) (Address, error) {
 	switch p.intent {
 	case toAsk:
 		return Address{}, code.UnknownID.Errorf("a quorum of dealers knows of no trade under this key")
@@ -332,14 +332,14 @@ func (p *placement) counterparty(s standing) (Address, error) {
 		rand.Read(seed[:])
 		return NewKeys(seed).Address(), nil
 	}
-	return counterpartyOf(s, &p.order)
+	return counterpartyOf(b, &p.order)
 }
 
 // answerSlot returns the answer that the trade in a card's slot gives. It returns nothing for one that was saved after the
 // card's retirement, as a thief can do at any time: a later card may have found that slot empty, and saved the order.
 func (p *placement) answerSlot(ctx context.Context, saved *Receipt, card Card) (*Receipt, error) {
 	m := p.member
-	at, err := m.standingAt(ctx, &saved.verified.Header)
+	at, err := m.basisAt(ctx, &saved.verified.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -376,7 +376,7 @@ func (p *placement) answerOld(ctx context.Context, id ID) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	at, err := m.standingAt(ctx, &saved.verified.Header)
+	at, err := m.basisAt(ctx, &saved.verified.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -410,8 +410,8 @@ func (m *Member) examine(ctx context.Context, saved *Receipt) (finding, error) {
 	return finding{id: saved.ID, trade: t}, nil
 }
 
-// conclude holds the order against the key's trade, which was saved under a standing.
-func (p *placement) conclude(ctx context.Context, saved *Receipt, f finding, at standing) (_ *Receipt, err error) {
+// conclude holds the order against the key's trade, which was saved under a basis.
+func (p *placement) conclude(ctx context.Context, saved *Receipt, f finding, at basis) (_ *Receipt, err error) {
 	counterparty := p.order.To
 	if f.trade != nil && at.number() > 0 {
 		f.parties, err = f.trade.Parties(at.roster)
@@ -424,7 +424,7 @@ func (p *placement) conclude(ctx context.Context, saved *Receipt, f finding, at 
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := answer(f, &p.order, counterparty)
+	verdict, err := judgeOrder(f, &p.order, counterparty)
 	if err != nil {
 		return nil, refusal{fmt.Errorf("%w; the key has trade %v, which binds, and may be this order", err, saved.ID)}
 	}

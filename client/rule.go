@@ -12,20 +12,20 @@ import (
 // This file decides what becomes of an order, and makes no call. place.go gathers the facts.
 // docs/spec/order-keys.md gives the rule, and says why it leaves a key at most one trade that binds.
 
-// mayOrder returns the member's card, or why no order of this key may be saved under the standing.
-// A later standing may allow it, so the caller proves the tip before it believes a refusal.
-func mayOrder(s standing, own Address, key orderKey) (Card, error) {
-	if err := s.checkVersion(); err != nil {
+// mayOrder returns the member's card, or why no order of this key may be saved under the basis.
+// A later basis may allow it, so the caller proves the tip before it believes a refusal.
+func mayOrder(b basis, own Address, key orderKey) (Card, error) {
+	if err := b.checkVersion(); err != nil {
 		return Card{}, err
 	}
-	card, inForce := s.holds(own)
+	card, inForce := b.holds(own)
 	switch {
-	case s.retired(card):
+	case b.retired(card):
 		return Card{}, errOwnCardRetired
 	case !inForce:
 		return Card{}, code.UnknownMember.Errorf("this member's key is not on the roster in force; have its card admitted, and repeat the order")
-	case !key.ripeAt(blockTime(s.header)):
-		return Card{}, key.errTooEarly("the ledger's time", blockTime(s.header))
+	case !key.ripeAt(blockTime(b.header)):
+		return Card{}, key.errTooEarly("the ledger's time", blockTime(b.header))
 	}
 	return card, nil
 }
@@ -33,18 +33,18 @@ func mayOrder(s standing, own Address, key orderKey) (Card, error) {
 var errOwnCardRetired = code.UnknownMember.Errorf("this profile's key has been retired, and an earlier call may have saved the order; " +
 	"repeat it under the same key with the profile that has the member's new key")
 
-// counterpartyOf returns the address to which an order goes under the standing.
-func counterpartyOf(s standing, o *Order) (Address, error) {
+// counterpartyOf returns the address to which an order goes under the basis.
+func counterpartyOf(b basis, o *Order) (Address, error) {
 	if o.To != "" {
-		card, ok := s.roster.Holder(o.To, s.number())
+		card, ok := b.roster.Holder(o.To, b.number())
 		if !ok {
 			return Address{}, code.UnknownMember.Errorf("%q is not on the roster in force; check the name", o.To)
 		}
 		return card.Address, nil
 	}
-	card, inForce := s.holds(o.Address)
+	card, inForce := b.holds(o.Address)
 	switch {
-	case s.retired(card):
+	case b.retired(card):
 		return Address{}, code.UnknownMember.Errorf("the counterparty's address has been retired; resolve %q again, and repeat the order", card.Name)
 	case !inForce:
 		return Address{}, code.UnknownMember.Errorf("the counterparty's address is not on the roster in force; check it")
@@ -106,9 +106,9 @@ func errEnded(id ID, why any) error {
 	return code.Ended.Errorf("the key has trade %v, which binds nobody (%v), and can have no other; if the order is still wanted, give it a new key", id, why)
 }
 
-// answer returns nil if the trade is the order, or else an error that IsFinal. It fails, and claims
+// judgeOrder returns nil if the trade is the order, or else an error that IsFinal. It fails, and claims
 // nothing, if the order's body cannot be made. The counterparty is the name that the order means.
-func answer(f finding, o *Order, counterparty string) (verdict, failure error) {
+func judgeOrder(f finding, o *Order, counterparty string) (verdict, failure error) {
 	switch {
 	case errors.Is(f.unread, code.WrittenOff):
 		return code.WrittenOff.Errorf("the key has trade %v, which is written off and cannot be read. It may be this order, so ask the counterparty", f.id), nil

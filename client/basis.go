@@ -14,35 +14,35 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// A standing is what a save goes by: a sealed header, and a roster that covers the one that it names.
+// A basis is what a save goes by: a sealed header, and a roster that covers the one that it names.
 //
 // The header need not be fresh. A split names the number of that roster, and the ledger counts
 // it only in a block with the same number. So an old header costs a retry, and never a wrong trade.
-type standing struct {
+type basis struct {
 	header  *ledger.Header
 	roster  *Roster // may be nil if the header names none
 	version uint32  // of the latest committee known
 }
 
 // number is that of the roster in force.
-func (s standing) number() uint64 { return s.header.Roster.Number }
+func (b basis) number() uint64 { return b.header.Roster.Number }
 
 // holds returns the card with this very address, if that is in force.
-func (s standing) holds(a Address) (Card, bool) {
-	card, listed := s.roster.ByKey(a.Sign)
-	return card, listed && card.Address == a && s.admitted(card) && !s.retired(card)
+func (b basis) holds(a Address) (Card, bool) {
+	card, listed := b.roster.ByKey(a.Sign)
+	return card, listed && card.Address == a && b.admitted(card) && !b.retired(card)
 }
 
-func (s standing) admitted(c Card) bool { return s.number() > 0 && c.Since <= s.number() }
-func (s standing) retired(c Card) bool  { return c.Retired() && c.Until <= s.number() }
+func (b basis) admitted(c Card) bool { return b.number() > 0 && c.Since <= b.number() }
+func (b basis) retired(c Card) bool  { return c.Retired() && c.Until <= b.number() }
 
 // checkVersion refuses a ledger that takes only the first form of a trade.
-func (s standing) checkVersion() error {
-	if s.version >= committee.KeyedVersion {
+func (b basis) checkVersion() error {
+	if b.version >= committee.KeyedVersion {
 		return nil
 	}
 	return code.OldLedger.Errorf("the ledger runs version %d of the protocol, and this build saves only from version %d on; "+
-		"save with the earlier build until that says too_old, or have the authority allow version %[2]d", s.version, committee.KeyedVersion)
+		"save with the earlier build until that says too_old, or have the authority allow version %[2]d", b.version, committee.KeyedVersion)
 }
 
 // newestHeader holds the latest header that a Ledger has had from a proof of the tip, a new receipt or a refused split.
@@ -128,15 +128,15 @@ func (m *Member) savedDespite(ctx context.Context, g *gateway, id *ID, err error
 	return nil, err
 }
 
-// standingAt fetches the roster that a header names, if the one at hand is too old.
-func (m *Member) standingAt(ctx context.Context, h *ledger.Header) (standing, error) {
-	s := standing{header: h, version: m.ledger.verifier.Latest().Version}
+// basisAt fetches the roster that a header names, if the one at hand is too old.
+func (m *Member) basisAt(ctx context.Context, h *ledger.Header) (basis, error) {
+	b := basis{header: h, version: m.ledger.verifier.Latest().Version}
 	var err error
-	s.roster, err = m.rosterAt(ctx, h)
+	b.roster, err = m.rosterAt(ctx, h)
 	if err != nil && ctx.Err() != nil { // one silent gateway is enough for that, and a repeat mends it
 		err = code.Unavailable.Errorf("the call ended before the roster in force had come, so save the trade again (%v)", err)
 	}
-	return s, err
+	return b, err
 }
 
 // errNewRoster ends a save whose split names a roster that a verified header shows to have been replaced.
