@@ -67,7 +67,7 @@ func (m *Member) provenBasis(ctx context.Context) (basis, error) {
 // needsUpgrade is NeedsUpgrade for the member whose oldest card is given. It
 // searches the ledger only for a member that joined one which was founded before version 4, and only once.
 func (m *Member) needsUpgrade(ctx context.Context, b basis, oldest Card) (bool, error) {
-	if m.ledger.genesis.Protocol() >= committee.KeyedVersion {
+	if m.ledger.founding >= committee.KeyedVersion {
 		return false, nil
 	}
 	_, _, listed, err := m.oldTrade("")

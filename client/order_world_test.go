@@ -247,7 +247,9 @@ func codeIf(holds bool, c client.Code) client.Code {
 	return ""
 }
 
-func (l *life) needsList() bool { return l.Genesis.Protocol() < committee.KeyedVersion && l.list == "" }
+func (l *life) needsList() bool {
+	return l.Genesis.Founders().Version < committee.KeyedVersion && l.list == ""
+}
 
 // upgrade runs the member's step, for a member that has lost all its slips. Before the switch that must be refused.
 func (l *life) upgrade() {

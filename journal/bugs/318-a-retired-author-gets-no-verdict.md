@@ -1,6 +1,6 @@
 # 318. An author that is retired in flight gets no verdict
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -10,10 +10,12 @@
 
 **Tried, and undone.** [The proof of the tip for 314](314-a-retry-did-not-learn-of-a-new-authority.md) also ended this wait.
 
-**Fix.** A gateway serves a retired key the very roster that retired it, at a stranger's cost, and nothing else. In both SDKs a download ends once every gateway refuses the member.
+**First fix.** A gateway serves a retired key the very roster that retired it, at a stranger's cost, and nothing else. In both SDKs a download ends once every gateway refuses the member.
 
 **Cost.** A retired key learns the other changes of that one roster.
 
-**Left.** If a further roster is ordered before the author asks, or the gateways run e4252846, the answer is still `stale_roster`, but at once and with true advice. Refusals prove nothing, so they never make it `unknown_member`.
+**What that left.** If a further roster is ordered before the author asks, or the gateways run e4252846, the answer is still `stale_roster`, but at once and with true advice. Refusals prove nothing, so they never make it `unknown_member`.
 
-**Tests.** `TestARetiredKeyGetsTheRosterThatRetiredItAndNothingElse`, and `TestAnAuthorThatIsRetiredInFlightGetsItsVerdict`. `TestARetiredAuthorThatIsRefusedTheRosterGetsItsVerdict` is expected to fail. `TestRefusalsAloneCallNoTradeVoid` shows the same refusals for a trade that binds.
+**Fix.** From version 4 a trade counts only under [the roster that its split names](../order-keys.md), which its author has. So no receipt of a new trade waits for a roster. An author that is retired in flight has no trade saved. It gets `unknown_member` at once, which claims nothing, and repeats the order with its new key.
+
+**Tests.** `TestARetiredAuthorThatIsRefusedTheRosterGetsItsVerdict`, `TestAnAuthorThatIsRetiredInFlightSavesNothing` and `TestRefusalsAloneCallNoTradeVoid`.
