@@ -26,7 +26,7 @@ func TestAReceiptProvesOnlyTheBodyThatSettlementGets(t *testing.T) {
 	second.Sign(readtest.Author, s.Genesis.ID())
 	ownVault := *s.Verifier.Latest()
 	ownVault.Vault = append([]group.Encoded{counterparty.Read}, ownVault.Vault[1:]...)
-	ownSplitter, err := share.NewSplitter(splitter.Scope(), ownVault.Vault[0], ownVault.DeliveryKeys())
+	ownSplitter, err := share.NewSplitter(splitter.Scope(), ownVault.Vault[0], ownVault.AuditKey(), ownVault.DeliveryKeys())
 	s.must(err)
 	hiddenSplit := ownSplitter.Split(hidden)
 	_, err = s.Save(0, splitter.Split(honest), hiddenSplit)

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )

@@ -56,7 +56,12 @@ func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry,
 	if err != nil {
 		return nil, err
 	}
-	return m.findIn(searching, blocks[0], 0, 1, (*Keys).MarkReadable)
+	matches, err := m.findIn(searching, blocks[0], 0, 1, (*Keys).MarkReadable)
+	var found []Entry
+	for _, match := range matches {
+		found = append(found, match.Entry)
+	}
+	return found, err
 }
 
 // SpendAllTokens leaves the Ledger as trades that are shed for a while do.

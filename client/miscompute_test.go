@@ -9,5 +9,5 @@ import (
 func (l *Ledger) SpoilVaultTable() {
 	c := l.verifier.Latest()
 	sp, _ := l.splitter()
-	sp.splitter, _ = share.NewSplitter(sp.Scope(), c.Vault[1], c.DeliveryKeys())
+	sp.splitter, _ = share.NewSplitter(sp.Scope(), c.Vault[1], c.AuditKey(), c.DeliveryKeys())
 }

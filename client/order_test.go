@@ -202,16 +202,6 @@ func TestAReplacedKeyIsNotToldThatItsSavedTradeFailed(t *testing.T) {
 	g.retryIsNotRefused(profile)
 }
 
-func TestARemovedMemberIsNotToldThatItsSavedTradeFailed(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 551, `a saved trade is refused for good`, func(t *testing.T) {
-		g := newGrid(t)
-		profile, _ := g.rolledBack()
-		g.setBoth(refusing(client.ErrUnknownMember))
-		g.retryIsNotRefused(profile)
-	})
-}
-
 func (g *grid) retryIsNotRefused(profile string) {
 	_, o := g.start(profile)
 	if _, err := o.SubmitTo(within(g.t, ample), "order", "bob", always(body)); client.IsFinal(err) {

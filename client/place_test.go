@@ -36,6 +36,22 @@ func simulated(t *testing.T, test func(t *testing.T, g *grid, p *post)) {
 	})
 }
 
+// A wish is what one call asks for under a key. It is a withdrawal if it names nobody.
+type wish struct{ to, terms string }
+
+var plainOrder, withdrawal = wish{"bob", "a"}, wish{}
+
+// of returns the order, whose body shows its key and changes with the parties' keys, as a deal's does.
+func (w wish) of(key string) client.Order {
+	return client.Order{Reference: key, To: w.to, Body: func(from, to client.Address) ([]byte, error) {
+		return fmt.Appendf(nil, "%s|%s|%v|%v", key, w.terms, from, to), nil
+	}}
+}
+
+func keyAt(t time.Time, name string) string {
+	return fmt.Sprint("at:", t.UTC().Format(time.RFC3339), "/", name)
+}
+
 // places expects an order's answer: the position of its receipt, or 0 for none, and the code of its error.
 func (g *grid) places(m *client.Member, o client.Order, position uint64, want client.Code) (repeated bool) {
 	g.t.Helper()

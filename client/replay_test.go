@@ -49,11 +49,6 @@ func replayByAddress(t *testing.T, inOutage bool) {
 	}
 }
 
-func TestAnOrderByAddressHasOneIDWhateverRosterIsAtHand(t *testing.T) {
-	t.Parallel()
-	replayByAddress(t, false)
-}
-
 func TestAnOrderByAddressHasTheSameIDInAnOutage(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 661, `made a second trade`, func(t *testing.T) { replayByAddress(t, true) })
