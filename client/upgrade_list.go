@@ -54,17 +54,24 @@ func (o *oldReferences) get() (*oldrefs.List, error) {
 	return list, nil
 }
 
-// put makes a list the member's, durably if it has a file.
-func (o *oldReferences) put(list *oldrefs.List) error {
+// put makes a list the member's, durably if it has a file. It fails with
+// fs.ErrExist if the list was to be the first, and another has come meanwhile.
+func (o *oldReferences) put(list *oldrefs.List, first bool) (err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.path != "" {
-		if err := list.Write(o.path); err != nil {
-			return code.BadConfig.Errorf("writing the list of old references: %v", err)
-		}
+	switch {
+	case first && o.list != nil:
+		err = fs.ErrExist
+	case o.path == "":
+	case first:
+		err = list.Create(o.path)
+	default:
+		err = list.Replace(o.path)
 	}
-	o.list, o.file = list, nil
-	return nil
+	if err == nil {
+		o.list, o.file = list, nil
+	}
+	return err
 }
 
 // oldList returns the member's list, or nil. It refuses one that was made for somebody else.

@@ -30,6 +30,8 @@ type dealOffer struct {
 	Start    time.Time     `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
 	Minutes  uint32        `default:"15" help:"How long delivery lasts."`
 	ValidFor time.Duration `default:"15m" help:"How long the offer can be accepted. It cannot be withdrawn before."`
+	Expires  time.Time     `placeholder:"TIME" help:"When the offer expires, in place of --valid-for."`
+	Ref      string        `placeholder:"KEY" help:"A key from 'sealed key'. The same key and terms give the same deal, which counts once. The defaults then go by the key's time."`
 	Note     string        `placeholder:"TEXT" help:"A note that both parties sign."`
 	Timeout  time.Duration `default:"30s" help:"How long to keep trying, if a newer roster is needed."`
 }
@@ -53,21 +55,44 @@ func (c *dealOffer) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		now, err := member.Now(ctx)
+		made, trueTime, err := c.madeAt(ctx, member)
 		if err != nil {
 			return err
 		}
-		// Delivery goes by the true time. Of two clocks that differ, the ledger's can only be ahead of that.
-		start := cmp.Or(c.Start, now.Add(min(time.Since(now), 0)).Truncate(quarter).Add(quarter))
+		start := cmp.Or(c.Start, trueTime.Truncate(quarter).Add(quarter))
 		terms := deal.Terms{
 			Seller: name, Buyer: c.To, Price: c.Price, AmountWh: c.Wh, Note: c.Note,
-			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: now.Add(c.ValidFor),
+			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: cmp.Or(c.Expires, made.Add(c.ValidFor)),
 		}
 		if c.Buy {
 			terms.Seller, terms.Buyer = c.To, name
 		}
+		if c.Ref != "" {
+			return printOffer(deal.ProposeOnce(ctx, member, c.Ref, terms))
+		}
 		return printOffer(deal.Propose(ctx, member, terms))
 	})
+}
+
+// madeAt returns the time of the offer by the ledger's clock, from which its expiry counts, and by the true one, from
+// which its delivery does. Under a key both are the key's time, since a repeat must come to the same terms.
+func (c *dealOffer) madeAt(ctx context.Context, member *client.Member) (ledgerTime, trueTime time.Time, _ error) {
+	if c.Ref == "" {
+		now, err := member.Now(ctx)
+		return now, now.Add(min(time.Since(now), 0)), err // of two clocks that differ, the ledger's can only be ahead
+	}
+	key, err := client.BareKey(c.Ref)
+	if err != nil {
+		return time.Time{}, time.Time{}, err
+	}
+	made, dated, err := client.KeyTime(key)
+	if err == nil && !dated && (c.Start.IsZero() || c.Expires.IsZero()) {
+		err = code.Malformed.Errorf("the key %q has no time, so a repeat would get other defaults and be another deal; give --start and --expires, or a key from `sealed key`", key)
+	}
+	if err == nil {
+		err = member.CheckKey(key)
+	}
+	return made, made, err
 }
 
 func printOffer(offer *deal.Offer, err error) error {
@@ -80,6 +105,7 @@ func printOffer(offer *deal.Offer, err error) error {
 type dealAccept struct {
 	profileFlag
 	Timeout time.Duration `default:"30s" help:"How long to keep trying. Running the command again is safe."`
+	Ref     string        `placeholder:"KEY" help:"A key from 'sealed key', which every repeat must give too. A repeat then prints the first receipt and succeeds."`
 	Offer   string        `arg:"" help:"The offer's file, or - for standard input."`
 }
 
@@ -98,6 +124,9 @@ func (c *dealAccept) Run(ctx context.Context) error {
 		outbox, err := c.outbox(member)
 		if err != nil {
 			return err
+		}
+		if c.Ref != "" {
+			return printAnswer(deal.AcceptUnder(ctx, outbox, offer, c.Ref))
 		}
 		return printReceipt(deal.Accept(ctx, outbox, offer))
 	})

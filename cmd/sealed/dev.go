@@ -14,7 +14,7 @@ import (
 type devCommands struct {
 	Up       devUp       `cmd:"" help:"Start a new cluster, and return once trades can be saved."`
 	Status   devStatus   `cmd:"" help:"List the cluster's processes."`
-	Start    devStart    `cmd:"" help:"Start processes that are down, on whatever is left of their disks."`
+	Start    devStart    `cmd:"" help:"Start processes that are down, on whatever is left of their disks. Upgrade a cluster that an earlier release made."`
 	Handover devHandover `cmd:"" help:"Call the next round, and return once its committee has signed a block."`
 	Down     devDown     `cmd:"" help:"Stop every process of the cluster."`
 }
@@ -95,7 +95,7 @@ func (c *devStatus) Run(ctx context.Context) error {
 type devStart struct {
 	clusterFlag
 	Names   []string      `arg:"" optional:"" name:"name" help:"The default is all that are down."`
-	Timeout time.Duration `default:"5m" help:"How long to wait for the upgrade of a ledger of version 1."`
+	Timeout time.Duration `default:"5m" help:"How long to wait for the upgrade of a cluster that an earlier release made."`
 }
 
 func (c *devStart) Run(ctx context.Context) error {
@@ -118,21 +118,6 @@ func (c *devStart) Run(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-func (c *devStart) upgrade(ctx context.Context, cluster *devnet.Cluster) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	can, err := cluster.CanUpgrade(ctx)
-	if !can {
-		return err
-	}
-	fmt.Fprintln(os.Stderr, "This ledger is of version 1. The authority now allows version 2, and calls two handovers.")
-	if err := cluster.Upgrade(ctx); err != nil {
-		return fmt.Errorf("upgrading: %w; run this command again to go on", err)
-	}
-	fmt.Fprintln(os.Stderr, "The ledger is now of version 2.")
-	return nil
 }
 
 type devHandover struct {

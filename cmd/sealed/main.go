@@ -17,6 +17,9 @@ type commands struct {
 	cli.DetailedExit
 
 	Submit    submitCommand    `cmd:"" group:"Members" help:"Save a file as a trade, and print its receipt."`
+	Key       keyCommand       `cmd:"" group:"Members" help:"Print a new dated key for an order."`
+	Withdraw  withdrawCommand  `cmd:"" group:"Members" help:"Give an order up, so that its key can never get a trade that binds."`
+	Outbox    outboxCommands   `cmd:"" group:"Members" help:"List or finish the orders that have no answer yet."`
 	Read      readCommand      `cmd:"" group:"Members" help:"Rebuild a trade, and print its bytes."`
 	Lookup    lookupCommand    `cmd:"" group:"Members" help:"Print the receipt of a saved trade."`
 	Find      findCommand      `cmd:"" group:"Members" help:"List the member's own trades: position, ID and time."`
@@ -26,7 +29,7 @@ type commands struct {
 	Inbox     inboxCommand     `cmd:"" group:"Members" help:"List the member's own trades, decoded, by way of the office."`
 	Statement statementCommand `cmd:"" group:"Members" help:"Print what each member bought and sold in a month."`
 	Prove     proveCommand     `cmd:"" group:"Members" help:"Print a disclosure, which shows anyone what one trade said."`
-	Member    memberCommands   `cmd:"" group:"Members" help:"Make a member's key, card and grant key."`
+	Member    memberCommands   `cmd:"" group:"Members" help:"Make a member's key, card and grant key, or upgrade its profile."`
 
 	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt or a disclosure, with no network."`
 	Anchor    anchorCommand    `cmd:"" group:"Anyone" help:"Write the list of the ledger's committees, against which receipts can be checked."`

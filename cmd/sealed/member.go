@@ -18,6 +18,9 @@ type memberCommands struct {
 	Init       memberInit       `cmd:"" help:"Make a member's key and profile."`
 	Card       memberCard       `cmd:"" help:"Print the card with which the authority admits the member."`
 	ReplaceKey memberReplaceKey `cmd:"" help:"Give a profile a new key. It keeps its outbox, and the old key for reading."`
+	Upgrade    memberUpgrade    `cmd:"" help:"Find the references that the member used before version 4 of the protocol. Run it once, when the ledger has that version."`
+	FirstCard  memberFirstCard  `cmd:"" help:"Declare that no key with no time will be repeated from before the member's present card."`
+	Recover    memberRecover    `cmd:"" hidden:"" passthrough:""`
 	GrantKey   memberGrantKey   `cmd:"" help:"Print the public key that a grant to the member names."`
 }
 

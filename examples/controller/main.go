@@ -1,10 +1,12 @@
 // Controller sells a building's surplus for one quarter of an hour. Killed at
 // any moment and run again, it saves the sale once.
 //
-//	go run ./examples/controller -profile run/members/m0 -to m1 -wh 42000 -price 72500 -start 2027-06-01T12:00:00Z
+//	key=$(sealed key) # keep it with the order, and give it to every run
+//	go run ./examples/controller -profile run/members/m0 -key "$key" -to m1 -wh 42000 -price 72500 -start 2027-06-01T12:00:00Z
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -31,21 +33,23 @@ func run(args []string) error {
 	sale, set := energy.Trade{}, flag.NewFlagSet("controller", flag.ExitOnError)
 	profile := set.String("profile", "", "the seller's profile")
 	buyer := set.String("to", "", "the buyer's name on the roster")
+	key := set.String("key", "", "the order's key, as 'sealed key' prints one; the default is made of the buyer and the start")
 	set.Uint64Var(&sale.AmountWh, "wh", 1000, "the amount")
 	set.Int64Var(&sale.Price, "price", 70_000, "millionths of the currency for a kWh")
 	set.TextVar(&sale.Start, "start", time.Time{}, "when delivery starts (required)")
 	if err := flags.Parse(set, args); err != nil {
 		return err
 	}
-	// The start names the sale. Were it read from the clock, a later run would make a second sale.
+	// Were the start read from the clock, a later run would make another sale.
 	if sale.Start.IsZero() {
 		return errors.New("-start is required, as in -start 2027-06-01T12:00:00Z")
 	}
 	sale.End = sale.Start.Add(interval)
-	return sell(*profile, *buyer, sale)
+	// The key is one that a restarted controller has again. One with no time is as safe as a dated one, but costs the ledger more.
+	return sell(*profile, cmp.Or(*key, fmt.Sprint(*buyer, "/", sale.Start.Unix())), *buyer, sale)
 }
 
-func sell(profile, buyer string, sale energy.Trade) error {
+func sell(profile, key, buyer string, sale energy.Trade) error {
 	seller, err := client.Open(profile)
 	if err != nil {
 		return err
@@ -69,8 +73,7 @@ func sell(profile, buyer string, sale energy.Trade) error {
 		sale.Seller, sale.Buyer = from.Sign, to.Sign
 		return sale.MarshalBinary()
 	}
-	// The reference is one that a restarted controller comes up with again.
-	receipt, err := outbox.SubmitTo(ctx, fmt.Sprint(buyer, "/", sale.Start.Unix()), buyer, body)
+	receipt, err := outbox.SubmitTo(ctx, key, buyer, body)
 	if err != nil {
 		return err
 	}

@@ -58,17 +58,24 @@ func (l *List) Find(spellings []string) (id share.ID, found bool) {
 		return id, false
 	}
 	for _, spelling := range spellings {
-		i, listed := slices.BinarySearchFunc(l.Entries, MarkOf(spelling), func(e Entry, mark share.Mark) int {
-			return bytes.Compare(e.Mark[:], mark[:])
-		})
+		e, listed := l.Entry(MarkOf(spelling))
 		switch {
-		case listed && !l.Entries[i].Void:
-			return l.Entries[i].ID, true
+		case listed && !e.Void:
+			return e.ID, true
 		case listed && !found:
-			id, found = l.Entries[i].ID, true
+			id, found = e.ID, true
 		}
 	}
 	return id, found
+}
+
+// Entry returns that of a mark.
+func (l *List) Entry(mark share.Mark) (_ Entry, listed bool) {
+	i, listed := slices.BinarySearchFunc(l.Entries, mark, func(e Entry, mark share.Mark) int { return bytes.Compare(e.Mark[:], mark[:]) })
+	if !listed {
+		return Entry{}, false
+	}
+	return l.Entries[i], true
 }
 
 // Code implements wire.Value.
@@ -101,8 +108,11 @@ func Read(path string) (*List, error) {
 	return l, nil
 }
 
-// Write stores the list durably. The file appears whole or not at all.
-func (l *List) Write(path string) error { return writeChecked(path, l) }
+// Create stores a member's first list durably. The file appears whole or not at all, and the error is fs.ErrExist if there is one.
+func (l *List) Create(path string) error { return plain.Create(path, checked(l)) }
+
+// Replace is Create for a list that takes the place of another.
+func (l *List) Replace(path string) error { return plain.Replace(path, checked(l)) }
 
 // readChecked decodes a file that ends in a CRC-32 of the rest.
 func readChecked(path string, v wire.Value) error {
@@ -120,7 +130,8 @@ func readChecked(path string, v wire.Value) error {
 	return nil
 }
 
-func writeChecked(path string, v wire.Value) error {
+// checked encodes a value for readChecked.
+func checked(v wire.Value) []byte {
 	data := wire.Marshal(v)
-	return plain.Replace(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }

@@ -1,0 +1,238 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/storage/oldrefs"
+)
+
+const (
+	// oldReadsAtOnce bounds the trades that an upgrade reads at a time, since all members upgrade in the same hour.
+	oldReadsAtOnce = 8
+	// progressEvery is about how much of its search an upgrade loses if it is killed.
+	progressEvery = 5 * time.Second
+)
+
+// An oldSearch finds the trades that a member saved before version 4, and keeps its progress in a file.
+type oldSearch struct {
+	member   *Member
+	lostKeys bool   // the member has had a card whose secret keys it lacks
+	path     string // or empty
+	report   func(position uint64)
+
+	mu       sync.Mutex
+	progress oldrefs.Progress
+	known    map[ID]bool // the trades in progress
+	keptAt   time.Time
+}
+
+func (m *Member) newOldSearch(list *oldrefs.List, report func(position uint64)) *oldSearch {
+	s := &oldSearch{member: m, lostKeys: len(list.Unsearched) > 0, report: report, known: make(map[ID]bool), keptAt: time.Now()}
+	s.progress = oldrefs.Progress{Ledger: list.Ledger, From: list.From, Next: list.From}
+	for _, keys := range m.allKeys() {
+		s.progress.Keys = append(s.progress.Keys, keys.Address().Sign)
+	}
+	if m.old.path != "" {
+		s.path = m.old.path + oldrefs.ProgressSuffix
+		s.progress.Resume(s.path)
+	}
+	for _, t := range s.progress.Trades {
+		s.known[t.ID] = true
+	}
+	return s
+}
+
+// run returns the member's trades from the search's first position on, and every saved trade that a slip names.
+func (s *oldSearch) run(ctx context.Context, slips []oldrefs.Slip) ([]oldrefs.Trade, error) {
+	defer s.keep()
+	if err := s.retryWrittenOff(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.scan(ctx); err != nil {
+		return nil, fmt.Errorf("searching the ledger from position %d: %w", s.progress.Next, err)
+	}
+	if err := s.lookUp(ctx, slips); err != nil {
+		return nil, fmt.Errorf("looking up the trades of the outbox's slips: %w", err)
+	}
+	return s.progress.Trades, nil
+}
+
+// retryWrittenOff reads again what an earlier run found written off, since it may have returned.
+func (s *oldSearch) retryWrittenOff(ctx context.Context) error {
+	for i, t := range s.progress.Trades {
+		if t.Standing != oldrefs.WrittenOff {
+			continue
+		}
+		again, err := s.examine(ctx, t.ID)
+		if err != nil {
+			return err
+		}
+		s.progress.Trades[i] = again
+	}
+	return nil
+}
+
+// oldEntry is what scan learns from one entry of a block.
+type oldEntry struct {
+	trades []oldrefs.Trade
+	keyed  bool // it is of version 4, as all later ones are
+}
+
+// scan tries every commitment for the member's tag, up to the first of version 4.
+func (s *oldSearch) scan(ctx context.Context) error {
+	m, from, reads := s.member, s.progress.Next, semaphore.NewWeighted(oldReadsAtOnce)
+	work := func(ctx context.Context, _ *congestion, b *block, entry int) ([]oldEntry, error) {
+		if b.manifests[entry].Header.Form == share.KeyedForm {
+			return []oldEntry{{keyed: true}}, nil
+		}
+		found, err := m.findIn(ctx, b, entry, from, (*Keys).MarkAuthored)
+		if err != nil || len(found) == 0 {
+			return nil, err
+		}
+		if reads.Acquire(ctx, 1) != nil {
+			return nil, outOfTime(ctx, "before the member's trades were read")
+		}
+		defer reads.Release(1)
+		trades := make([]oldrefs.Trade, len(found))
+		for i, e := range found {
+			if trades[i], err = s.examine(ctx, e.ID); err != nil {
+				return nil, err
+			}
+		}
+		return []oldEntry{{trades: trades}}, nil
+	}
+	for step := range stream(ctx, m, from, false, nil, work) {
+		switch {
+		case step.err != nil:
+			return step.err
+		case step.header != nil:
+			s.note(step.header.First)
+		case len(step.items) == 0:
+		case step.items[0].keyed:
+			return nil
+		default:
+			s.note(0, step.items[0].trades...)
+		}
+	}
+	return nil
+}
+
+// lookUp examines the trades that slips name, and that the scan has not met.
+func (s *oldSearch) lookUp(ctx context.Context, slips []oldrefs.Slip) error {
+	var ids []ID
+	asked := make(map[ID]bool)
+	for _, slip := range slips {
+		if !slip.Damaged && !s.known[slip.ID] && !asked[slip.ID] {
+			ids, asked[slip.ID] = append(ids, slip.ID), true
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(oldReadsAtOnce)
+	for _, id := range ids {
+		group.Go(func() error {
+			if err := outOfTime(ctx, "before every slip was looked up"); err != nil {
+				return err
+			}
+			t, err := s.examine(ctx, id)
+			if code.Of(err) == code.UnknownID { // and it never will be saved, since version 4 takes no draft of its form
+				return nil
+			} else if err == nil {
+				s.note(0, t)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// examine reads a trade from before version 4, and judges it by the roster of its block.
+func (s *oldSearch) examine(ctx context.Context, id ID) (oldrefs.Trade, error) {
+	m := s.member
+	receipt, err := m.Lookup(ctx, id)
+	if err != nil {
+		return oldrefs.Trade{}, err
+	}
+	t := oldrefs.Trade{Position: receipt.Position, ID: id}
+	tagged := []bool{false}
+	for _, keys := range m.allKeys() {
+		keys.MarkAuthored([]share.Commitment{receipt.verified.Commitment}, tagged)
+	}
+	if !tagged[0] {
+		if s.lostKeys {
+			t.Standing = oldrefs.KeyLost
+		}
+		return t, nil
+	}
+
+	result, err := m.readBy(ctx, receipt, true)
+	switch {
+	case err == errOvertaken:
+		return s.examine(ctx, id)
+	case errors.Is(err, code.WrittenOff):
+		t.Standing = oldrefs.WrittenOff
+		return t, nil
+	case errors.Is(err, code.MalformedTrade):
+		t.Standing = oldrefs.Void
+		return t, nil
+	case err != nil:
+		return t, err
+	}
+	author := m.keysOf(result.Trade.Author)
+	if author == nil { // a reader of one of the member's trades has copied its tag
+		return t, nil
+	}
+	t.Mark, t.Marked = author.MarkOf(result.Trade)
+	at, err := m.basisAt(ctx, &receipt.verified.Header)
+	if err != nil {
+		return t, err
+	}
+	t.Standing = oldrefs.Binding
+	if at.number() == 0 { // earlier builds held a trade to no roster until one was ordered
+		return t, nil
+	}
+	parties, err := newTrade(result, at.header).Parties(at.roster)
+	if parties.Refusal != "" {
+		t.Standing = oldrefs.Void
+	}
+	return t, err
+}
+
+// note adds trades, and that every position before next has been passed. It keeps the progress if that is due.
+func (s *oldSearch) note(next uint64, trades ...oldrefs.Trade) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.progress.Next = max(s.progress.Next, next)
+	for _, t := range trades {
+		if !s.known[t.ID] {
+			s.progress.Trades, s.known[t.ID] = append(s.progress.Trades, t), true
+		}
+	}
+	if time.Since(s.keptAt) >= progressEvery {
+		s.keep()
+		s.report(s.progress.Next)
+	}
+}
+
+func (s *oldSearch) keep() {
+	if s.path != "" {
+		_ = s.progress.Write(s.path) // without it, the next run only searches more
+	}
+	s.keptAt = time.Now()
+}
+
+// discard removes the progress of a search whose list is written.
+func (s *oldSearch) discard() {
+	if s.path != "" {
+		_ = os.Remove(s.path) // if it stays, it is still true
+	}
+}
