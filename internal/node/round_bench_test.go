@@ -72,11 +72,11 @@ func newRoundRig(b *testing.B) *roundRig {
 // deliver stores a batch of new trades of 2 KB, and offers its certificate.
 func (r *roundRig) deliver(count int) {
 	const perBirth = 8 * 20_000
-	m := &batch.Manifest{Header: r.sample.Header, Commitments: make([]byte, count*share.CommitmentSize)}
+	m := &batch.Manifest{Header: r.sample.Header, Commitments: make([]byte, count*share.MaxCommitmentSize)}
 	m.Count = count
 	rand.Read(m.Nonce[:])
 	rand.Read(m.Commitments)
-	for c := range slices.Chunk(m.Commitments, share.CommitmentSize) {
+	for c := range slices.Chunk(m.Commitments, share.MaxCommitmentSize) {
 		r.trades++
 		binary.BigEndian.PutUint32(c, uint32(r.trades/perBirth))
 		c[share.ClassOffset] = byte(share.ClassOf(2048))

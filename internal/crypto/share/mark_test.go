@@ -1,12 +1,12 @@
 package share_test
 
 import (
-	"crypto/rand"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 )
 
 // The orders differ in one byte, and every trade has the same mark.
@@ -15,9 +15,9 @@ func TestAMarkLinksNoTradesAndRepeatsNoSecret(t *testing.T) {
 	const trades = 256
 	var ones [252]int
 	for i := range trades {
-		d, err := share.NewMarkedDraft(ann, digest.Hash{}, bob.Address(), []byte{byte(i)}, share.Origin{Mark: mark, Order: digest.Hash{byte(i)}})
-		if err != nil || !d.Sound(digest.Hash{}) {
-			t.Fatal("the draft is not sound:", err)
+		d := sharetest.MarkedDraft(ann, digest.Hash{}, bob.Address(), []byte{byte(i)}, sharetest.Origin{Mark: mark, Order: digest.Hash{byte(i)}})
+		if !d.Sound(digest.Hash{}) {
+			t.Fatal("the draft is not sound")
 		}
 		if got, ok := ann.MarkOf(&d.Trade); !ok || got != mark {
 			t.Fatalf("the author reads the mark %x, %v", got, ok)
@@ -36,10 +36,7 @@ func TestAMarkLinksNoTradesAndRepeatsNoSecret(t *testing.T) {
 		}
 	}
 
-	plain, err := share.NewDraft(ann, digest.Hash{}, bob.Address(), []byte{1}, time.Now(), rand.Reader)
-	if err != nil {
-		t.Fatal(err)
-	}
+	plain := sharetest.FirstDraft(ann, digest.Hash{}, bob.Address(), []byte{1}, time.Now())
 	if _, ok := ann.MarkOf(&plain.Trade); ok {
 		t.Error("a trade with no mark shows one")
 	}

@@ -52,7 +52,7 @@ func TestSplitVectors(t *testing.T) {
 		size    int
 		keyless quorum.Seats
 	}{{4, 1, 0}, {7, 257, 1 << 2}, {64, 2048, 0}} {
-		w := sharetest.New(t, c.n)
+		w := firstForm(t, c.n)
 		for seat := range c.keyless.Each() {
 			w.Delivery[seat] = group.Encoded{}
 		}
@@ -63,10 +63,7 @@ func TestSplitVectors(t *testing.T) {
 		in.Nonce, in.Body = w.Bytes(32), w.Bytes(c.size)
 
 		author, counterparty := share.NewKeys(in.AuthorSeed), share.NewKeys(in.CounterpartySeed)
-		d, err := share.NewDraft(author, w.Scope.Ledger, counterparty.Address(), in.Body, w.Now, bytes.NewReader(in.Nonce))
-		if err != nil {
-			t.Fatal(err)
-		}
+		d := sharetest.FirstDraftFrom([32]byte(in.Nonce), author, w.Scope.Ledger, counterparty.Address(), in.Body, w.Now)
 		sp := splitter(t, w, w.Scope)
 		d = d.Salted(w.Rand)
 		in.Salt = d.Salt()
@@ -93,7 +90,13 @@ type shareVector struct {
 }
 
 func TestShareVectors(t *testing.T) {
-	w := sharetest.New(t, 7)
+	checkShareVectors(t, firstForm(t, 7), "shares.json")
+	keyed := sharetest.New(t, 7)
+	keyed.Splitter = keyed.Splitter.Under(5)
+	checkShareVectors(t, keyed, "keyed-shares.json")
+}
+
+func checkShareVectors(t *testing.T, w *sharetest.World, file string) {
 	draft := w.Draft(t, 10)
 	var vectors []shareVector
 	add := func(name, failure string, cheat func(*share.Dealing), spoil func(*share.Share)) {
@@ -131,12 +134,19 @@ func TestShareVectors(t *testing.T) {
 	add("another epoch", "binding", nil, func(s *share.Share) { s.Scope.Epoch++ })
 	add("other readers", "binding", nil, func(s *share.Share) { slices.Reverse(s.Commitment.Readers[:]) })
 	add("someone else's R", "schnorr", func(d *share.Dealing) { d.Commitment.R = w.Vault }, nil)
+	if w.Form == share.KeyedForm {
+		add("another roster", "binding", nil, func(s *share.Share) { s.Commitment.Roster++ })
+		add("the serial of another order", "order", func(d *share.Dealing) { d.Commitment.Serial[0]++ }, nil)
+		for _, forgery := range sharetest.Forgeries {
+			add(forgery.Name, forgery.Failure, func(d *share.Dealing) { forgery.Forge(w, d) }, nil)
+		}
+	}
 
 	messages := map[string]string{
 		"seat": "no seat", "degree": "coefficients", "size": "size of its class",
-		"point": "valid point", "binding": "does not match", "schnorr": "secret behind R",
+		"point": "valid point", "binding": "does not match", "order": "key behind the trade's ID", "schnorr": "secret behind R",
 	}
-	for _, v := range sharetest.Golden(t, "shares.json", vectors) {
+	for _, v := range sharetest.Golden(t, file, vectors) {
 		err := v.Share.Check()
 		if code.Of(err) != v.Code || !bytes.Contains(fmt.Append(nil, err), []byte(messages[v.Failure])) {
 			t.Errorf("%s: %v", v.Name, err)
@@ -158,7 +168,7 @@ type openVector struct {
 
 // Each vector that is malformed fails one step of the rule, and passes the others if it can.
 func TestOpenVectors(t *testing.T) {
-	w := sharetest.New(t, 4)
+	w := firstForm(t, 4)
 	d := w.Draft(t, 10)
 	s := w.Splitter.Split(d)
 	valid := openVector{
@@ -198,9 +208,9 @@ func TestOpenVectors(t *testing.T) {
 	add("an empty body", split.Commitment, valid.Shared, split.Ciphertext)
 	front := s.Commitment
 	front.Class++
-	roomy := make([]byte, front.Class.CiphertextSize(w.Scope.Size)-12-16)
+	roomy := make([]byte, front.CiphertextSize(w.Scope.Size)-12-16)
 	copy(roomy, padded(w, d))
-	split = w.Splitter.Seal(share.Deal(w.Scope, front, &d.Secret, encrypt(valid.Shared, d.ID(), roomy)))
+	split = w.Splitter.Seal(share.Deal(w.Scope, front, &d.Trade, encrypt(valid.Shared, d.ID(), roomy)))
 	add("a body of a smaller class", split.Commitment, valid.Shared, split.Ciphertext)
 	own := w.Splitter.Deal(d)
 	own.F[1] = w.Scalar()

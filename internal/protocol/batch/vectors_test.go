@@ -34,8 +34,14 @@ type vector struct {
 }
 
 func TestVectors(t *testing.T) {
+	checkVectors(t, world{sharetest.NewIn(t, 7, share.FirstForm), t}, "batches.json")
+	keyed := newWorld(t, 7)
+	keyed.Splitter = keyed.Splitter.Under(5)
+	checkVectors(t, keyed, "keyed-batches.json")
+}
+
+func checkVectors(t *testing.T, w world, file string) {
 	const n, last, count = 7, 6, 10
-	w := newWorld(t, n)
 	_, trades := w.trades(count, 10, 10, 300)
 	trades[1].Split.Sealed[last][0] ^= 1
 	b := w.build(trades)
@@ -64,5 +70,5 @@ func TestVectors(t *testing.T) {
 	for _, col := range b.Columns {
 		v.Columns = append(v.Columns, col.Pieces)
 	}
-	sharetest.Golden(t, "batches.json", []vector{v})
+	sharetest.Golden(t, file, []vector{v})
 }

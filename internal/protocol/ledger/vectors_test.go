@@ -22,8 +22,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
-const vectorsPath = "testdata/receipts.json"
-
 type hexBytes = share.Piece
 
 // The vectors are one ledger, two handovers old. Its keys were random, so the
@@ -48,14 +46,20 @@ type receiptVector struct {
 }
 
 func TestReceiptVectors(t *testing.T) {
+	checkReceiptVectors(t, "testdata/receipts.json") // of the first form, as an earlier build wrote them
+	const keyed = "testdata/keyed-receipts.json"
 	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
 	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
 	if os.Getenv("UPDATE_VECTORS") == "1" {
 		data, _ := json.MarshalIndent(makeVectors(t), "", "\t")
-		os.WriteFile(vectorsPath, append(data, '\n'), 0o644)
+		os.WriteFile(keyed, append(data, '\n'), 0o644)
 	}
+	checkReceiptVectors(t, keyed)
+}
+
+func checkReceiptVectors(t *testing.T, path string) {
 	var want vectors
-	data, _ := os.ReadFile(vectorsPath)
+	data, _ := os.ReadFile(path)
 	if err := json.Unmarshal(data, &want); err != nil || want.Genesis.ID() != want.Ledger {
 		t.Fatalf("genesis does not give the ledger's ID: %v", err)
 	}
@@ -83,7 +87,7 @@ func TestReceiptVectors(t *testing.T) {
 	}
 	messages := map[string]string{
 		"entry": "not in block", "commitment": "not in the batch", "holders": "hold valid shares", "counted": "no position",
-		"seal": "block ", "batch": "not the one certified", "acks": " ack",
+		"seal": "block ", "batch": "not the one certified", "acks": " ack", "roster": "for roster",
 	}
 	for _, c := range want.Receipts {
 		r, err := v.Receipt(c.Receipt)
@@ -100,6 +104,7 @@ func makeVectors(t *testing.T) vectors {
 	for i, key := range retired {
 		retired[i] = new(*key)
 	}
+	l.ChangeRoster()
 	l.Add(offers(l.Offer(nil, l.Draft())))
 	l.Handover()
 	v := vectors{Genesis: l.Genesis, Ledger: l.State.Ledger, Registry: wire.Marshal(l.State.RegistryRecord().WithoutPools())}
@@ -141,6 +146,11 @@ func makeVectors(t *testing.T) vectors {
 	add("a refused share", "holders", all, func(e *ledger.Entry) {
 		e.Certificate.Acks[0] = batch.NewAck(l.State.Scope(2), e.Certificate.Batch, 0, batch.Bitmap{0b100}, all[0])
 	}, nil)
+
+	add("another serial", "commitment", all, nil, func(r *ledger.Receipt) { r.Commitment.Serial[0]++ })
+	stale := l.Splitter().Under(0)
+	proposal.Offers[1] = l.OfferSplits(nil, stale.Split(l.Draft()), stale.Split(l.Draft()), stale.Split(d))
+	add("counted under another roster", "roster", all, func(e *ledger.Entry) { e.Counted = batch.Bitmap{0b100} }, nil)
 
 	withLength := func(b []byte) []byte { return append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...) }
 	v.Binary = slices.Concat([]byte{2}, withLength(wire.Marshal(l.Proven(2).Voters())), withLength(v.Receipts[0].Receipt))

@@ -32,7 +32,7 @@ func TestAnHonestAnswerIsWithinItsQuerysBound(t *testing.T) {
 		column := batch.Column{Pieces: make([]byte, batch.MaxBytes/n.Threshold())}
 		check(&Query{Text: Columns, ColumnSize: len(column.Pieces)}, &Disclosure{Parts: all, Columns: []batch.Column{column}})
 		for class := share.Class(0); class.Valid(); class++ {
-			size := class.PieceSize(n)
+			size := share.KeyedForm.PieceSize(class, n)
 			run := &batch.Run{Classes: make([]byte, batch.RunLength), Pieces: make([]byte, batch.RunLength*size), Path: path}
 			for text, piece := range map[Text]Piece{Pieces: {Bare: make([]byte, size)}, ProvenPieces: {Run: run}} {
 				q := &Query{Text: text}

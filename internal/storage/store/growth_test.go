@@ -80,9 +80,10 @@ func (g *grower) add(model *ledger.Block) {
 		m, id := *g.offers[i].Manifest, batch.ID(g.bytes(32))
 		m.Epoch, m.Commitments, b.Body.Entries[i].Certificate.Batch = b.Header.Epoch, bytes.Clone(m.Commitments), id
 		for j := range m.Count {
-			commitment := m.Commitments[j*share.CommitmentSize:]
+			commitment := m.Commitments[j*m.Form.CommitmentSize():]
 			binary.BigEndian.PutUint32(commitment, uint32(225_000_000+b.Header.First/uint64(8*g.perSecond)))
 			g.source.Read(commitment[5:21])
+			g.source.Read(commitment[69:85]) // the serial of a keyed trade
 		}
 		must(g.t, errors.Join(g.PutManifest(id, &m), g.PutColumns(id, g.column)))
 	}

@@ -57,15 +57,20 @@ func (r random) bytes(n int) []byte {
 
 // manifest has the right shape and nothing more, which is all that the store sees.
 func (r random) manifest(n quorum.Size, count int, class share.Class, birth func() uint32) *batch.Manifest {
+	form, roster := share.FirstForm, uint64(0)
+	if count%2 == 0 { // so that every test meets both forms
+		form, roster = share.KeyedForm, uint64(count)
+	}
 	m := &batch.Manifest{
 		Header: batch.Header{
+			Form: form, Roster: roster,
 			Count:       count,
 			ColumnRoots: make([]digest.Hash, n),
 			Fingerprint: r.bytes(n.Threshold() * erasure.FingerprintSize),
 		},
-		Commitments: r.bytes(count * share.CommitmentSize),
+		Commitments: r.bytes(count * form.CommitmentSize()),
 	}
-	for c := range slices.Chunk(m.Commitments, share.CommitmentSize) {
+	for c := range slices.Chunk(m.Commitments, form.CommitmentSize()) {
 		binary.BigEndian.PutUint32(c, birth())
 		c[share.ClassOffset] = byte(class)
 	}

@@ -104,3 +104,10 @@ func Times(s group.Scalar, p group.Encoded) group.Encoded {
 	point, _ := p.Decode()
 	return point.Mul(&s, &point).Encode()
 }
+
+// InBothForms runs a test once for each form of a trade.
+func InBothForms(t *testing.T, test func(t *testing.T, form share.Form)) {
+	for _, form := range []share.Form{share.FirstForm, share.KeyedForm} {
+		t.Run(form.String(), func(t *testing.T) { test(t, form) })
+	}
+}

@@ -164,6 +164,17 @@ func (l *Ledger) Decree(d ledger.Decree) ledger.Note {
 	return ledger.Note{Decree: &d}
 }
 
+// NextRoster returns the decree for a roster with the next number. No roster has its digest.
+func (l *Ledger) NextRoster() ledger.Note {
+	before := l.State.Tip.Roster
+	next := ledger.RosterRef{Number: before.Number + 1, Digest: before.Digest}
+	next.Digest[0]++
+	return l.Decree(ledger.Decree{Act: ledger.ChangeMembers, Roster: next, Amends: before.Digest})
+}
+
+// ChangeRoster orders NextRoster.
+func (l *Ledger) ChangeRoster() { l.Add(ledger.Proposal{Notes: []ledger.Note{l.NextRoster()}}) }
+
 // Transfer returns the decree that would replace the authority, and its three new keys.
 func (l *Ledger) Transfer() (ledger.Note, []*sign.PrivateKey) {
 	d := ledger.Decree{Act: ledger.ReplaceAuthority, Succession: l.State.Succession}
