@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,5 +96,40 @@ func TestASplitThatGetsNoAnswerIsUnavailable(t *testing.T) {
 	s.setBoth(hung)
 	if _, err := m.SaveSplit(within(t, patience), splitter.Split(draft)); client.CodeOf(err) != client.ErrUnavailable {
 		t.Errorf("the error is %v, whose code is %s", err, client.CodeOf(err))
+	}
+}
+
+func TestACallThatIsOutOfTimeBeginsNoCostlyWork(t *testing.T) {
+	s := newSite(t, 4)
+	m, live, ended := s.as(readtest.Author), within(t, ample), within(t, 0)
+	receipt, err := m.Submit(live, counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	if r, err := m.TakeReceipt(ended, receipt.ID, receipt.Proof()); r != nil || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a late receipt was checked: %v", err)
+	}
+	if found, err := m.FindInFirstEntry(live, live); len(found) != 1 {
+		t.Fatalf("found %d trades: %v", len(found), err)
+	}
+	if _, err := m.FindInFirstEntry(live, ended); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("an entry was searched late: %v", err)
+	}
+
+	dir := t.TempDir()
+	outbox, err := m.Outbox(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, plain := m.Submit(ended, counterparty, body)
+	_, boxed := outbox.Submit(ended, "new", counterparty, body)
+	for _, err := range []error{plain, boxed} {
+		if _, made := errors.AsType[*client.PendingError](err); made || !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("a trade was made late: %v", err)
+		}
+	}
+	if files, _ := os.ReadDir(dir); len(files) > 0 {
+		t.Errorf("the outbox holds %v", files)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -42,7 +41,7 @@ func TestAnAgentSignsOneOfferForAKey(t *testing.T) {
 		t.Error("another key gets the same deal")
 	}
 	for _, changed := range [][]byte{proposal("2030-01-01T01:00:00Z", expires), proposal("2030-01-01T00:00:00Z", expires.Add(time.Minute))} {
-		if status := call("POST /v1/offers", `"k"`, changed, nil); status != 409 {
+		if status := call("POST /v1/offers", `"k"`, changed, nil); status != 422 {
 			t.Errorf("other terms under the key get %d", status)
 		}
 	}
@@ -50,17 +49,17 @@ func TestAnAgentSignsOneOfferForAKey(t *testing.T) {
 
 func TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 421, `a second offer`, func(t *testing.T) {
-		g := newGrid(t)
-		var offers [2]deal.Offer
-		for i := range offers {
-			time.Sleep(time.Second)
-			g.serveAgent(g.install(1))("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i])
+	g, key := newGrid(t), client.NewKey()
+	var offers [2]deal.Offer
+	for i := range offers {
+		time.Sleep(time.Second)
+		if status := g.serveAgent(g.install(1))("POST /v1/offers", key, proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i]); status != 200 {
+			t.Fatalf("the offer gets %d", status)
 		}
-		if offers[0].Deal != offers[1].Deal {
-			t.Error("the repeat got a second offer")
-		}
-	})
+	}
+	if offers[0].Deal != offers[1].Deal {
+		t.Error("the repeat got a second offer")
+	}
 }
 
 func TestAnAgentErasesTheTermsOfAnExpiredOffer(t *testing.T) {

@@ -1,154 +1,361 @@
 package client_test
 
 import (
-	"bytes"
+	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/storage/plain"
+	"tidewater.example/sealed/internal/storage/queue"
+	"tidewater.example/sealed/internal/storage/queue/queuetest"
 )
 
-// restart opens the outbox as a controller that remembers nothing else.
-func (s *site) restart(t *testing.T, dir string) *client.Outbox {
-	o, err := s.connect(t, client.Options{}).Member(readtest.Author).Outbox(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return o
-}
+func TestAnOutboxSavesOnce(t *testing.T) {
+	t.Parallel()
+	for _, reaches := range []bool{false, true} {
+		g, ctx := newGrid(t), within(t, ample)
+		profile := g.install(1)
+		dir := filepath.Join(profile, "outbox")
+		g.must(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "old.slip"), []byte("an earlier build's"), 0o600))
+		id := g.leavePending(profile, reaches)
+		_, o := g.start(profile)
+		flushed, err := o.Flush(ctx)
+		if err != nil || len(flushed) != 1 || flushed[0].ID != id || flushed[0].Position != 1 {
+			t.Fatal(flushed, err)
+		}
+		_, o = g.start(profile)
+		if flushed, err := o.Flush(ctx); len(flushed) > 0 || err != nil {
+			t.Error(flushed, err)
+		}
+		g.answers(o, body, 1, "")
+		g.answers(o, []byte("another"), 1, client.ErrReplayed)
 
-// leaveInDoubt submits a trade through gateways with a vice, and gives up.
-func (s *site) leaveInDoubt(t *testing.T, dir string, v vice) client.ID {
-	s.bad.set(v)
-	s.good.set(v)
-	defer s.bad.set(vice{})
-	defer s.good.set(vice{})
-	_, err := s.restart(t, dir).Submit(within(t, 5*patience), "order", counterparty, body)
-	pending, ok := errors.AsType[*client.PendingError](err)
-	if !ok {
-		t.Fatal(err)
+		files, _ := os.ReadDir(dir)
+		left, _ := os.ReadFile(filepath.Join(dir, queue.FileName))
+		slip, _ := os.ReadFile(filepath.Join(dir, "old.slip"))
+		if len(files) != 2 || len(left) != 64 || string(slip) != "an earlier build's" {
+			t.Errorf("a saved trade left %v, and %d bytes", files, len(left))
+		}
 	}
-	return pending.ID
-}
-
-func onlySlip(t *testing.T, dir string) (path string, content []byte) {
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
-	paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "stamp") })
-	if len(paths) != 1 {
-		t.Fatalf("the outbox holds %v", paths)
-	}
-	content, _ = os.ReadFile(paths[0])
-	return paths[0], content
 }
 
 func TestRetriesThatOverlapSaveOnce(t *testing.T) {
-	s, dir := newSite(t, 4), t.TempDir()
+	g := newGrid(t)
+	profile := g.install(1)
 	var retries sync.WaitGroup
+	var firsts atomic.Int32
 	for range 8 {
-		o := s.restart(t, dir)
+		_, o := g.start(profile)
 		retries.Go(func() {
-			if r, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil || r.Position != 1 {
+			r, err := o.Submit(within(t, ample), "order", counterparty, body)
+			if err != nil || r.Position != 1 {
 				t.Error(r, err)
+			} else if !r.Repeated {
+				firsts.Add(1)
 			}
 		})
 	}
 	retries.Wait()
-	onlySlip(t, dir)
-}
-
-func TestADamagedDraftIsNeverSent(t *testing.T) {
-	s, dir := newSite(t, 4), t.TempDir()
-	s.leaveInDoubt(t, dir, refusing(client.ErrUnavailable))
-	o := s.restart(t, dir)
-	path, slip := onlySlip(t, dir)
-	for i := range slip {
-		damaged := bytes.Clone(slip)
-		damaged[i] ^= 1
-		os.WriteFile(path, damaged, 0o600)
-		if _, err := o.Flush(within(t, ample)); !errors.Is(err, client.ErrDamaged) {
-			t.Fatalf("byte %d: %v", i, err)
-		}
+	if _, o := g.start(profile); firsts.Load() != 1 || len(g.listed(o)) > 0 {
+		t.Errorf("%d calls were the first, and the outbox holds %v", firsts.Load(), g.listed(o))
 	}
 }
 
-func TestADamagedSlipIsNamedAndHoldsUpNoOther(t *testing.T) {
-	s, dir, ctx := newSite(t, 4), t.TempDir(), within(t, ample)
-	o := s.restart(t, dir)
-	if _, err := o.Submit(ctx, "saved", counterparty, body); err != nil {
-		t.Fatal(err)
-	}
-	path, slip := onlySlip(t, dir)
-	for i := range slip {
-		damaged := bytes.Clone(slip)
-		damaged[i] ^= 1
-		os.WriteFile(path, damaged, 0o600)
-		_, err := o.Submit(ctx, "saved", counterparty, body)
-		if !errors.Is(err, client.ErrDamaged) || client.IsFinal(err) || !strings.Contains(err.Error(), path+" is damaged") {
-			t.Fatalf("byte %d: %v", i, err)
-		}
-	}
-	os.Rename(path, filepath.Join(dir, "0.slip")) // which Flush meets first
-	id := s.leaveInDoubt(t, dir, refusing(client.ErrUnavailable))
-	if flushed, err := o.Flush(ctx); len(flushed) != 1 || flushed[0].ID != id || !errors.Is(err, client.ErrDamaged) {
-		t.Error(flushed, err)
-	}
-}
-
-func TestACrashLeavesNoTradeInTheOutboxForGood(t *testing.T) {
-	dir := t.TempDir()
-	abandoned, beingWritten, old := filepath.Join(dir, "a.slip.123"), filepath.Join(dir, "b.slip.456"), time.Now().Add(-time.Hour)
-	slip := filepath.Join(dir, "c.slip")
-	for _, path := range []string{abandoned, beingWritten, slip} {
-		if err := os.WriteFile(path, []byte("a trade"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := errors.Join(os.Chtimes(abandoned, old, old), os.Chtimes(slip, old, old)); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := newSite(t, 4).as(readtest.Author).Outbox(dir); err != nil {
-		t.Fatal(err)
-	}
-	if left, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(left, []string{beingWritten, slip}) {
-		t.Errorf("the folder holds %q", left)
-	}
-}
-
-func TestOneGatewayCannotDenyAnOutboxItsSavedTrade(t *testing.T) {
+func TestAnOrderIsDurableBeforeItIsSentAndCostsOneSync(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 4)
-	o := s.restart(t, t.TempDir())
-	if _, err := o.Submit(within(t, ample), "order", counterparty, body); err != nil {
-		t.Fatal(err)
+	g, disk := newGrid(t), queuetest.New()
+	o := g.outboxOn(disk)
+	cuts := make(chan *queuetest.Disk, 100)
+	g.atSubmit(func() error {
+		cuts <- disk.AfterPowerCut(rand.New(rand.NewPCG(1, uint64(len(cuts)))))
+		return nil
+	})
+	for i := range 5 {
+		_, err := o.SubmitTo(within(t, ample), fmt.Sprint("order-", i), "bob", always(body))
+		g.must(err)
 	}
-	s.good.stop()
-	s.bad.set(refusing(client.ErrUnknownID))
-	const pastTheGrace = 7 * time.Second
-	if _, err := o.Submit(within(t, pastTheGrace), "order", counterparty, body); client.CodeOf(err) != client.ErrUnavailable {
-		t.Error(err)
+	if calls := disk.Calls(); calls["sync"] != 5 || calls["syncdir"] != 1 {
+		t.Errorf("five orders took %v", calls)
+	}
+	g.setBoth(vice{})
+	for len(cuts) > 0 {
+		if receipts, err := g.outboxOn(<-cuts).Flush(within(t, ample)); len(receipts) != 1 || err != nil || g.trades() != 5 {
+			t.Errorf("after a power cut Flush gives %d receipts and %v, and the ledger has %d trades", len(receipts), err, g.trades())
+		}
 	}
 }
 
-// outboxAt opens the outbox as a process that has one gateway.
-func (s *site) outboxAt(t *testing.T, dir string, gateway *fake) *client.Outbox {
-	l, err := client.Connect(s.Genesis, client.Options{Gateways: []client.Gateway{gateway.Gateway}})
-	if err != nil {
-		t.Fatal(err)
+// Each way of losing or copying the folder is tried with an order waiting in it, so that a stale entry could mislead.
+func TestNothingThatBefallsAnOutboxChangesAnAnswer(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"deleted":       "rm -r outbox",
+		"emptied":       ": > outbox/queue",
+		"restored":      "cp stale/queue outbox/queue",
+		"moved":         "rm -r outbox && mv stale outbox",
+		"hard links":    "rm -r outbox && cp -al stale outbox",
+		"cut short":     "head -c 200 stale/queue > outbox/queue",
+		"full of noise": "yes | head -c 1000 > outbox/queue",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, ctx := newGrid(t), within(t, ample)
+			profile := g.install(1)
+			_, running := g.start(profile)
+			run := func(script string) { g.must(exec.Command("sh", "-c", "cd \"$0\" && "+script, profile).Run()) }
+			_, err := running.Add(ctx, client.Request{Reference: "order", To: "bob", Body: []byte("stale")})
+			g.must(err)
+			run("cp -r outbox stale && rm -r outbox")
+			g.answers(running, body, 1, "")
+			run(script)
+			_, restarted := g.start(profile)
+			for _, o := range []*client.Outbox{running, restarted} {
+				g.answers(o, body, 1, "")
+				g.answers(o, []byte("changed"), 1, client.ErrReplayed)
+			}
+			if receipts, _ := running.Flush(ctx); len(receipts) > 0 || g.trades() != 1 {
+				t.Errorf("Flush gives %d receipts, and the ledger has %d trades", len(receipts), g.trades())
+			}
+		})
 	}
-	t.Cleanup(l.Close)
-	o, err := l.Member(readtest.Author).Outbox(dir)
-	if err != nil {
-		t.Fatal(err)
+}
+
+func TestADamagedOrderIsNeverSentAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	g, ctx, disk := newGrid(t), within(t, ample), queuetest.New()
+	_, err := g.outboxOn(disk).Add(ctx, request("order"))
+	g.must(err)
+	end := len(disk.Content())
+	_, err = g.outboxOn(disk).Add(ctx, request("other"))
+	g.must(err)
+	for _, at := range []int{64, 100, 130, end - 65} { // the header, its secret, the label and the body
+		damaged := disk.Content()
+		damaged[at] ^= 1
+		o := g.outboxOn(queuetest.With(damaged))
+		receipts, err := o.Flush(ctx)
+		if len(receipts) != 1 || g.trades() != 1 || !errors.Is(err, client.ErrDamaged) || client.IsFinal(err) {
+			t.Fatalf("byte %d: %d receipts, %d trades and %v", at, len(receipts), g.trades(), err)
+		}
 	}
-	return o
+	damaged := disk.Content()
+	damaged[end-65] ^= 1
+	g.answers(g.outboxOn(queuetest.With(damaged)), body, 2, "")
+}
+
+func TestAFullDiskTakesNoNewOrderAndStillAnswersARepeat(t *testing.T) {
+	t.Parallel()
+	g, disk := newGrid(t), queuetest.New()
+	o := g.outboxOn(disk)
+	g.answers(o, body, 1, "")
+	disk.Before(func(string) error { return syscall.ENOSPC })
+	g.answers(o, body, 1, "")
+	if _, err := o.SubmitTo(within(t, ample), "new", "bob", always(body)); !errors.Is(err, syscall.ENOSPC) || g.trades() != 1 {
+		t.Errorf("a new order gives %v, and the ledger has %d trades", err, g.trades())
+	}
+}
+
+func TestAnotherOrderUnderAWaitingKeyIsRefusedAndReplacesNothing(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	id := g.leavePending(profile, false)
+	_, o := g.start(profile)
+	_, submitted := o.SubmitTo(ctx, "order", "bob", always([]byte("changed")))
+	_, added := o.Add(ctx, client.Request{Reference: `"order"`, To: "ann", Body: body})
+	for _, err := range []error{submitted, added} {
+		if !errors.Is(err, client.ErrReplayed) || client.IsFinal(err) || g.trades() > 0 {
+			t.Errorf("another order gives %v", err)
+		}
+	}
+	_, err := o.Add(ctx, request("order")) // by name, where the first was by address
+	g.must(err)
+	if receipts, err := o.Flush(ctx); len(receipts) != 1 || receipts[0].ID != id || err != nil {
+		t.Errorf("Flush gives %v, %v", receipts, err)
+	}
+}
+
+func TestARefusedOrderIsNotSavedWhenItsCauseHasPassed(t *testing.T) {
+	t.Parallel()
+	g, ctx, disk := newGrid(t), within(t, ample), queuetest.New()
+	o := g.outboxOn(disk)
+	_, _, direct := o.SubmitRequest(ctx, client.Request{Reference: "direct", To: "carl", Body: body})
+	queued, err := o.Add(ctx, client.Request{Reference: "queued", To: "carl", Body: body})
+	g.must(err)
+	_, _, sent := o.Send(ctx, queued)
+	_, early := o.Add(ctx, request(time.Now().Add(time.Hour).UTC().Format("at:2006-01-02T15:04:05Z/delivery")))
+	if !client.IsRefusal(direct) || !client.IsRefusal(sent) || !errors.Is(early, client.ErrTooEarly) {
+		t.Fatal(direct, sent, early)
+	}
+	g.replaceKeys("carl", 30)
+	for seed := range uint64(8) {
+		after := g.outboxOn(disk.AfterPowerCut(rand.New(rand.NewPCG(seed, 0))))
+		receipts, err := after.Flush(ctx)
+		if list := g.listed(after); len(receipts) > 0 || err != nil || len(list) != 1 || list[0].Failure.Code != client.ErrUnknownMember {
+			t.Fatalf("after a power cut Flush gives %v, %v, and the outbox holds %+v", receipts, err, list)
+		}
+	}
+	if r, _, err := o.SubmitRequest(ctx, client.Request{Reference: "queued", To: "carl", Body: body}); err != nil || r.Position != 1 || len(g.listed(o)) > 0 {
+		t.Errorf("the key comes again, and gets %v", err)
+	}
+}
+
+func TestAWithdrawalOutlastsAnOutageAndARestoredQueue(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	g.leavePending(profile, false)
+	restored := g.backUp(profile)
+	_, o := g.start(profile)
+	outage, giveUp := context.WithCancel(ctx)
+	g.setBoth(vice{gate: func(context.Context, string) error {
+		giveUp()
+		return client.ErrUnavailable
+	}})
+	if r, err := o.Withdraw(outage, "order"); r != nil || err == nil {
+		t.Fatalf("in an outage the withdrawal gives %v", err)
+	}
+	g.setBoth(vice{})
+	if receipts, err := o.Flush(ctx); len(receipts) > 0 || err != nil {
+		t.Errorf("Flush gives %v, %v", receipts, err)
+	}
+	g.answers(o, body, 1, client.ErrEnded)
+	_, o = g.start(restored)
+	if receipts, err := o.Flush(ctx); len(receipts) > 0 || !errors.Is(err, client.ErrEnded) || g.trades() != 1 {
+		t.Errorf("a restored queue gives %v, %v", receipts, err)
+	}
+}
+
+func TestAWaitingOrderFollowsNewKeysOnlyIfItsBodyDoes(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	_, o := g.start(g.install(1))
+	_, err := o.Add(ctx, request("fixed"))
+	g.must(err)
+	crashing, crash := context.WithCancel(ctx)
+	g.atSubmit(func() error {
+		crash()
+		return client.ErrUnavailable
+	})
+	o.SubmitTo(crashing, "order", "bob", namingBoth)
+	g.replaceKeys("bob", newBob)
+	g.setBoth(vice{})
+	if receipts, err := o.Flush(ctx); len(receipts) != 1 || !errors.Is(err, client.ErrMalformed) {
+		t.Errorf("Flush gives %v, %v", receipts, err)
+	}
+	if r, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || r.Position != 2 {
+		t.Errorf("the order that comes again gets %v", err)
+	}
+}
+
+func TestOfCallsThatOverlapOneIsTheFirst(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	g.leavePending(profile, false)
+	_, o := g.start(profile)
+	overtake := sync.OnceFunc(func() {
+		if _, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: always(body)}); repeated || err != nil {
+			t.Errorf("the call that ends first is taken for a repeat, or fails: %v", err)
+		}
+	})
+	_, repeated, err := o.SubmitOrRepeat(ctx, client.Order{Reference: "order", To: "bob", Body: func(_, _ client.Address) ([]byte, error) {
+		overtake()
+		return body, nil
+	}})
+	if !repeated || err != nil {
+		t.Errorf("the call that it overtook is taken for the first, or fails: %v", err)
+	}
+}
+
+func TestASaleWhoseKeysWereRetiredUnsentIsMadeWithTheNewOnes(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m, o := g.start(g.install(1))
+	saleTo := func(buyer client.Address) []byte {
+		sale := energy.Trade{Seller: m.Address().Sign, Buyer: buyer.Sign, AmountWh: 1, Start: time.Unix(0, 0), End: time.Unix(900, 0)}
+		body, err := sale.MarshalBinary()
+		g.must(err)
+		return body
+	}
+	crashing, crash := context.WithCancel(ctx)
+	defer crash()
+	g.atSubmit(func() error {
+		crash()
+		return client.ErrUnavailable
+	})
+	o.SubmitTo(crashing, "order", "bob", always(saleTo(counterparty)))
+	g.replaceKeys("bob", newBob)
+	g.atSubmit(func() error { return nil })
+	for range 2 {
+		if r, err := o.SubmitTo(ctx, "order", "bob", always(saleTo(addressOf(newBob)))); err != nil || r.Position != 1 {
+			t.Fatalf("the sale is not made once: %v", err)
+		}
+	}
+}
+
+func TestAReceiptSaysIfItIsARepeat(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	for i, dir := range []string{profile, profile, g.backUp(profile)} {
+		if r := g.order(dir, "order", body); r.Repeated != (i > 0) {
+			t.Errorf("call %d is a repeat: %t", i, r.Repeated)
+		}
+	}
+}
+
+func TestTwoRunningCopiesSaveATradeInFlightOnce(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	held, release := make(chan struct{}), make(chan struct{})
+	arrived := sync.OnceFunc(func() { close(held) })
+	g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+		if procedure == submits {
+			arrived()
+			<-release
+		}
+		return nil
+	}})
+	saves := func(o *client.Outbox) {
+		if r, err := o.SubmitTo(ctx, "order", "bob", namingBoth); err != nil || r.Position != 1 {
+			t.Errorf("a copy made a second trade, or failed: %v", err)
+		}
+		arrived()
+	}
+	dir := filepath.Join(g.install(1), "outbox")
+	slow, quick := g.outboxAt(t, dir, g.bad), g.outboxAt(t, g.backUp(dir), g.good)
+	var first sync.WaitGroup
+	first.Go(func() { saves(slow) })
+	<-held
+	saves(quick)
+	close(release)
+	first.Wait()
+}
+
+func TestARetryLearnsOfANewAuthority(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.replaceKeys("carl", 20)
+	first := g.order(profile, "order", body)
+	g.must(os.Remove(filepath.Join(profile, "fetched-roster.json")))
+	g.retireAuthority()
+	g.bad.roster.Store(g.inForce)
+	if g.order(profile, "order", body).ID != first.ID {
+		t.Error("the retry made a second trade")
+	}
 }
 
 // A caller who is told `replayed` makes the trade again under a new reference. So that code
@@ -198,22 +405,45 @@ func TestAnOutboxNeverDisownsItsCallersDraft(t *testing.T) {
 	})
 }
 
-func TestFlushDoesNotSpendItsCallersTimeOnALockedSlip(t *testing.T) {
+func TestOneGatewayCannotDenyAnOutboxItsSavedTrade(t *testing.T) {
 	t.Parallel()
-	s, dir := newSite(t, 4), t.TempDir()
-	id := s.leaveInDoubt(t, dir, hung)
-	path, _ := onlySlip(t, dir)
-	unlock, err := plain.Lock(t.Context(), path)
-	if err != nil {
-		t.Fatal(err)
+	g := newGrid(t)
+	_, o := g.start(g.install(1))
+	g.answers(o, body, 1, "")
+	g.good.stop()
+	g.bad.set(refusing(client.ErrUnknownID))
+	const pastTheGrace = 7 * time.Second
+	if _, err := o.Submit(within(t, pastTheGrace), "order", counterparty, body); client.CodeOf(err) != client.ErrUnavailable {
+		t.Error(err)
 	}
-	defer unlock()
+}
 
-	o, ctx := s.restart(t, dir), within(t, ample)
-	if receipts, err := o.Flush(ctx); err != nil || len(receipts) != 1 || receipts[0].ID != id {
-		t.Fatalf("Flush gives %d receipts and %v", len(receipts), err)
+// The lock's holder may be a process that was stopped, or whose disk hangs.
+func TestALockedOutboxHoldsUpNoReceiptAndOutlastsNoTimeout(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	m, o := g.start(profile)
+	lock := sync.OnceValue(func() func() {
+		unlock, err := plain.Lock(t.Context(), filepath.Join(profile, "outbox", queue.FileName))
+		g.must(err)
+		return unlock
+	})
+	g.atSubmit(func() error {
+		lock()
+		return nil
+	})
+	rescue := time.AfterFunc(ample, func() { lock()() })
+	for range 2 {
+		g.answers(o, body, 1, "")
 	}
-	if _, err := o.Submit(ctx, "next order", counterparty, body); err != nil {
-		t.Errorf("the trade after Flush: %v", err)
+	hasty, err := m.WithTimeout(patience).Outbox(filepath.Join(profile, "outbox"))
+	g.must(err)
+	if _, err := hasty.Submit(t.Context(), "next", counterparty, body); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("a new order gives %v", err)
 	}
+	if !rescue.Stop() || g.trades() != 1 {
+		t.Error("a call waited for the lock beyond its timeout, or sent what it had not kept")
+	}
+	lock()()
 }
