@@ -53,7 +53,10 @@ func (m *Member) NeedsUpgrade(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return m.needsUpgrade(ctx, b, append(slices.Clip(m.cardsBefore(b.roster, own)), own)[0])
+	if _, _, listed, err := m.oldTrade(""); listed || err != nil {
+		return false, err
+	}
+	return m.predatesKeys(ctx, b, own)
 }
 
 func (m *Member) provenBasis(ctx context.Context) (basis, error) {
@@ -64,17 +67,17 @@ func (m *Member) provenBasis(ctx context.Context) (basis, error) {
 	return m.basisAt(ctx, tip)
 }
 
-// needsUpgrade is NeedsUpgrade for the member whose oldest card is given. It
-// searches the ledger only for a member that joined one which was founded before version 4, and only once.
-func (m *Member) needsUpgrade(ctx context.Context, b basis, oldest Card) (bool, error) {
+// predatesKeys reports whether the first block under the member's oldest card is from before version 4. It
+// searches only a ledger that was founded before that version, and only once.
+func (m *Member) predatesKeys(ctx context.Context, b basis, own Card) (bool, error) {
 	if m.ledger.founding >= committee.KeyedVersion {
 		return false, nil
 	}
-	_, _, listed, err := m.oldTrade("")
-	if err != nil || listed {
-		return false, err
+	oldest := own
+	if earlier := m.cardsBefore(b.roster, own); len(earlier) > 0 {
+		oldest = earlier[0]
 	}
-	start, err := m.startOf(ctx, max(oldest.Since, 1), b.header)
+	start, err := m.startOf(ctx, max(oldest.Since, 1), b.header) // the first roster's cards have a Since of 0
 	return err == nil && start.Version < committee.KeyedVersion, err
 }
 

@@ -103,6 +103,7 @@ type placement struct {
 
 	key    orderKey
 	slot   share.Slot     // of the present card
+	listed bool           // the key has been held against the list of old references
 	proved bool           // the call has proved the tip, so a refusal is not for want of news
 	drafts []*share.Draft // that the call has sent
 }
@@ -114,6 +115,9 @@ func (r refusal) Unwrap() error { return r.error }
 
 // errNeedsProof ends a try that would refuse the order by a header which may be stale.
 var errNeedsProof = errors.New("the tip must be proved first")
+
+// errListArrived ends a try during which another call or process has written the list of old references.
+var errListArrived = errors.New("the key must be held against the new list")
 
 // run returns a receipt exactly if its error is nil or final.
 func (p *placement) run(ctx context.Context) (*Receipt, error) {
@@ -153,6 +157,8 @@ func (p *placement) place(ctx context.Context) (*Receipt, error) {
 		}
 		receipt, err := p.try(ctx, b, saved)
 		switch err {
+		case errListArrived:
+			return p.place(ctx)
 		case errNewRoster:
 		case errNeedsProof:
 			if err := p.prove(ctx); err != nil {
@@ -177,11 +183,13 @@ func (p *placement) readKey() (old ID, isOld bool, _ error) {
 		p.key, invalid = parseKey(text)
 		spellings = slices.Compact(append(spellings, text))
 	}
+	p.listed = true
 	for _, spelling := range spellings {
-		id, found, _, err := p.member.oldTrade(spelling)
+		id, found, listed, err := p.member.oldTrade(spelling)
 		if found || err != nil {
 			return id, found, err
 		}
+		p.listed = p.listed && listed
 	}
 	if invalid == nil {
 		p.slot = p.member.ledger.slot(p.member.keys, p.key)
@@ -220,11 +228,10 @@ func (p *placement) try(ctx context.Context, b basis, saved *Receipt) (*Receipt,
 	} else if err != nil {
 		return nil, refusal{err}
 	}
-	retired := m.cardsBefore(b.roster, own)
-	if err := p.requireList(ctx, b, own, retired); err != nil {
+	if err := p.requireList(ctx, b, own); err != nil {
 		return nil, err
 	}
-	if receipt, err := p.askRetired(ctx, b, own, retired); receipt != nil || err != nil {
+	if receipt, err := p.askRetired(ctx, b, own); receipt != nil || err != nil {
 		return receipt, err
 	}
 	if saved == nil {
@@ -240,21 +247,27 @@ func (p *placement) try(ctx context.Context, b basis, saved *Receipt) (*Receipt,
 	return receipt, err
 }
 
-// requireList refuses a member that earlier builds may have saved orders for, unless it has the list of those.
-func (p *placement) requireList(ctx context.Context, b basis, own Card, retired []Card) error {
-	needs, err := p.member.needsUpgrade(ctx, b, append(slices.Clip(retired), own)[0])
-	if err == nil && needs {
-		err = refusal{code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
-			"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)}
+// requireList refuses a member that earlier builds may have saved orders for, unless the key has been held against the list of those.
+func (p *placement) requireList(ctx context.Context, b basis, own Card) error {
+	if p.listed {
+		return nil
 	}
-	return err
+	isOld, err := p.member.predatesKeys(ctx, b, own)
+	if err != nil || !isOld {
+		return err
+	}
+	if _, _, listed, _ := p.member.oldTrade(p.key.text); listed {
+		return errListArrived
+	}
+	return refusal{code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
+		"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)}
 }
 
 // askRetired returns the answer of the first retired card's slot that gives one. It stops at a card that it cannot ask,
 // because a later slot's answer, such as that a thief has ended the key, would hide a trade in that card's.
-func (p *placement) askRetired(ctx context.Context, b basis, own Card, cards []Card) (*Receipt, error) {
+func (p *placement) askRetired(ctx context.Context, b basis, own Card) (*Receipt, error) {
 	m := p.member
-	retired, err := m.dateRetirements(ctx, b, cards, p.key)
+	retired, err := m.dateRetirements(ctx, b, m.cardsBefore(b.roster, own), p.key)
 	if err != nil {
 		return nil, err
 	}
