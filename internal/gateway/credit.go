@@ -51,13 +51,13 @@ func (l *limiters) doubt(v *visit) {
 }
 
 // endDoubt is for a trade that was in doubt, when it ends.
-func (l *limiters) endDoubt(v *visit, saved bool) {
+func (l *limiters) endDoubt(v *visit, inVain bool) {
 	v.doubted.Store(false)
 	l.doubted.Add(-int64(v.places))
-	if saved {
-		l.waste.Add(-int64(v.places))
-	} else {
+	if inVain {
 		v.member.earn(-v.places)
+	} else {
+		l.waste.Add(-int64(v.places))
 	}
 }
 

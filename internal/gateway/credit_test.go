@@ -132,7 +132,7 @@ func TestCreditAppliesForAsLongAsManyTradesAreInDoubt(t *testing.T) {
 	member.dealt.Add(int64(v.places))
 	l.doubt(v)
 	for range 5 * wasteTicks {
-		l.endDoubt(v, true)
+		l.endDoubt(v, false)
 		l.doubt(v)
 		l.fadeWaste()
 	}

@@ -96,7 +96,7 @@
 // its file, a gateway takes only a roster with a higher number than its own. It tries a file that it could not read
 // again every second. After a restart it believes its file until a block names a later roster. If its roster is
 // neither the one that its latest sealed header names nor made from that one, it sets stale_roster in its status
-// and logs a wait. It serves all calls as before.
+// and logs a wait. It goes on serving the members that it knows, and tells any other caller unavailable.
 //
 // # Lists of queries
 //

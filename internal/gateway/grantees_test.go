@@ -58,7 +58,7 @@ func TestNoCrowdCanEndAGrantHoldersPage(t *testing.T) {
 		g := r.gateway.Load()
 		blocks, _ := g.recent.from(0, 1)
 		huge := *blocks[0].entries[0].manifest
-		huge.Commitments = make([]byte, 40*batch.MaxTrades*share.CommitmentSize)
+		huge.Commitments = make([]byte, 40*batch.MaxTrades*share.MaxCommitmentSize)
 		blocks[0].entries[0].manifest = &huge
 
 		shares, calls := make([]admission.Share, 2100), make([]*squatter, 2100)

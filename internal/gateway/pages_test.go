@@ -40,7 +40,7 @@ func TestHundredsOfMembersCannotStarveSettlementOfNewBlocks(t *testing.T) {
 					<-k.fetched
 					for i := range k.entries { // as large as a full batch's
 						full := *k.entries[i].manifest
-						full.Commitments = make([]byte, batch.MaxTrades*share.CommitmentSize)
+						full.Commitments = make([]byte, batch.MaxTrades*share.MaxCommitmentSize)
 						k.entries[i].manifest = &full
 					}
 				}

@@ -42,7 +42,7 @@ func (p *peerGateway) Roster(_ context.Context, r *api.RosterRequest) (*api.Rost
 func TestAGatewayTakesNoRosterFromAnotherThatWasNeverOrdered(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		r, key := buildRig(t, 4), sign.NewKey()
+		r, key := buildRig(t, newFakeDealers(t, 4)), sign.NewKey()
 		r.simulated = true
 		listener, dial := r.listen()
 		liar := &peerGateway{dial: dial}
@@ -69,7 +69,7 @@ func TestAGatewayTakesNoRosterFromAnotherThatWasNeverOrdered(t *testing.T) {
 		r.sockets = liar
 		r.client = r.startGateway()
 
-		r.with(func() { r.inForce = inForce.Ref() })
+		r.enact(r.client, inForce.Ref())
 		r.trade(0)
 		time.Sleep(10 * rosterWait)
 		if asked := liar.asked.Load(); asked == 0 || asked > 11 {

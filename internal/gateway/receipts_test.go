@@ -38,7 +38,7 @@ func TestUntakenReceiptsKeepNoHonestTradeOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				r := buildRig(t, 4)
+				r := buildRig(t, newFakeDealers(t, 4))
 				r.simulated = true
 				r.writeRoster(1, r.members[:rigMembers], r.authority)
 				listener, dial := r.listen()
@@ -54,7 +54,7 @@ func TestUntakenReceiptsKeepNoHonestTradeOut(t *testing.T) {
 				r.client = connectOver(dial, audience, "gateway:1")
 				defer r.client.Close()
 				r.until(r.client, "the gateway follows the order", func(s *api.StatusResponse) bool { return s.Height > 0 })
-				splitter, err := share.NewSplitter(r.chain.Scope(r.chain.Committee.Epoch), r.Vault, r.Delivery)
+				splitter, err := share.NewSplitter(r.chain.Scope(r.chain.Committee.Epoch), r.Vault, r.chain.Committee.AuditKey(), r.Delivery)
 				r.must(err)
 				var splits [][]byte
 				for range rounds * round / (50 * time.Millisecond) {

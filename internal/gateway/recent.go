@@ -126,6 +126,13 @@ func (r *recent) tip() *ledger.Block {
 	return nil
 }
 
+// watch returns the latest block, of which there must be one, and a channel that is closed at the next.
+func (r *recent) watch() (tip *ledger.Block, grown <-chan struct{}) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.blocks[len(r.blocks)-1].block, r.grown
+}
+
 // last returns the latest block with its manifests, or nil.
 func (r *recent) last() *kept {
 	r.mu.RLock()

@@ -172,7 +172,7 @@ func TestBlocks(t *testing.T) {
 				_, err = c.ManifestPart(r.ctx, r.as(0), beyond)
 				r.want(code.Malformed, err)
 			}
-			for most, manifests := range map[uint32]int{share.CommitmentSize - 1: 0, share.CommitmentSize: 1} {
+			for most, manifests := range map[uint32]int{share.MaxCommitmentSize - 1: 0, share.MaxCommitmentSize: 1} {
 				page, err = c.Blocks(r.ctx, r.as(0), &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: position}, MaxBytes: most})
 				if err != nil || len(page.Blocks) != 1 || len(page.Blocks[0].Manifests) != manifests {
 					t.Errorf("a page of at most %d bytes: %v", most, err)

@@ -70,9 +70,14 @@ func newRig(t *testing.T, n quorum.Size) *rig {
 
 // simulate runs a test in simulated time, where no timeout passes because the machine is slow.
 func simulate(t *testing.T, n quorum.Size, test func(*testing.T, *rig)) {
+	simulateFrom(t, n, genesis.Version, test)
+}
+
+// simulateFrom is simulate on a ledger whose genesis has a version.
+func simulateFrom(t *testing.T, n quorum.Size, version int, test func(*testing.T, *rig)) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		r := buildRig(t, n)
+		r := buildRig(t, foundFakeDealers(t, n, version))
 		r.simulated = true
 		r.writeRoster(1, r.members[:rigMembers], r.authority)
 		r.client = r.startGateway()
@@ -83,11 +88,11 @@ func simulate(t *testing.T, n quorum.Size, test func(*testing.T, *rig)) {
 // newIdleRig returns a rig that has no roster and no gateway yet.
 func newIdleRig(t *testing.T, n quorum.Size) *rig {
 	t.Parallel()
-	return buildRig(t, n)
+	return buildRig(t, newFakeDealers(t, n))
 }
 
-func buildRig(t *testing.T, n quorum.Size) *rig {
-	r := &rig{fakeDealers: newFakeDealers(t, n), t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
+func buildRig(t *testing.T, dealers *fakeDealers) *rig {
+	r := &rig{fakeDealers: dealers, t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	r.ctx, r.verifier = ctx, ledger.NewVerifier(r.genesis)
@@ -208,13 +213,18 @@ func (r *rig) draft(member int) *share.Draft {
 	return d
 }
 
-// split splits for the sitting committee, and spoils the shares of the victims.
-func (r *rig) split(d *share.Draft, victims ...int) *share.Split {
-	var scope share.Scope
-	r.with(func() { scope = r.chain.Scope(r.chain.Committee.Epoch) })
-	splitter, err := share.NewSplitter(scope, r.Vault, r.Delivery)
+// splitter returns one for the sitting committee and the last block's roster.
+func (r *rig) splitter() *share.Splitter {
+	var chain ledger.Chain
+	r.with(func() { chain = r.chain })
+	splitter, err := share.NewSplitter(chain.Scope(chain.Committee.Epoch), r.Vault, chain.Committee.AuditKey(), r.Delivery)
 	r.must(err)
-	s := splitter.Split(d)
+	return splitter.Under(chain.Tip.Roster.Number)
+}
+
+// split splits a draft, and spoils the shares of the victims.
+func (r *rig) split(d *share.Draft, victims ...int) *share.Split {
+	s := r.splitter().Split(d)
 	for _, seat := range victims {
 		s.Sealed[seat][0]++
 	}
@@ -231,8 +241,11 @@ func (r *rig) submit(c *api.Client, member int, s *share.Split) outcome {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		receipt, err := c.Submit(r.ctx, r.as(member), wire.Marshal(s))
-		position, failure = r.position(s.Commitment.ID(), receipt, err)
+		response, err := c.SubmitRequest(r.ctx, r.as(member), &api.SubmitRequest{Split: wire.Marshal(s)})
+		if proof := response.GetStaleRoster(); proof != nil {
+			err = r.staleness(s, proof)
+		}
+		position, failure = r.position(s.Commitment.ID(), response.GetReceipt(), err)
 	}()
 	return func() (uint64, error) {
 		<-done

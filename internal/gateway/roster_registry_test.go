@@ -42,7 +42,7 @@ func TestAGatewayFindsTheRosterFromTheLedger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				r, key, otherKey := buildRig(t, 4), sign.NewKey(), sign.NewKey()
+				r, key, otherKey := buildRig(t, newFakeDealers(t, 4)), sign.NewKey(), sign.NewKey()
 				r.simulated = true
 				r.writeRoster(1, r.members[:2], r.authority)
 				first, err := member.LoadRoster(r.roster, r.genesis)

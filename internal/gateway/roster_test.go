@@ -61,7 +61,7 @@ func TestAGatewaySaysWhenItLacksTheRosterInForceAndServesOn(t *testing.T) {
 		hand(first)
 		r.with(func() { r.registry.Gateways = first.Gateways })
 		check := func(when string, inForce ledger.RosterRef, stale bool) {
-			r.with(func() { r.inForce = inForce })
+			r.enact(r.client, inForce)
 			r.trade(0)
 			time.Sleep(time.Second) // for readiness to be judged again
 			r.until(r.client, "the gateway is ready", (*api.StatusResponse).GetReady)
@@ -77,7 +77,8 @@ func TestAGatewaySaysWhenItLacksTheRosterInForceAndServesOn(t *testing.T) {
 		check("with the one before", second.Ref(), true)
 		hand(second)
 		check("once it has come", second.Ref(), false)
-		check("with a roster that is ahead of its blocks", first.Ref(), false)
+		hand(after(second))
+		check("with a roster that is ahead of its blocks", second.Ref(), false)
 	})
 }
 

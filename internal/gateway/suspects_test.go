@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/gateway/throttle"
 )
@@ -16,7 +17,7 @@ func framed(d *limiters, members []*account) {
 	for n := 0; ; n++ {
 		trades := make([]throttle.Trade[sign.PublicKey], len(members))
 		for i, member := range members {
-			trades[i] = throttle.Trade[sign.PublicKey]{Member: member.key, R: [32]byte{byte(n), byte(n >> 8)}}
+			trades[i] = throttle.Trade[sign.PublicKey]{Member: member.key, ID: share.ID{byte(n), byte(n >> 8)}}
 		}
 		trades[0].Refused.Add(0)
 		if d.compare(trades) > 0 {

@@ -6,6 +6,11 @@
 // dealer's answer. Acks become certificates, which are offered again and again until a block orders them.
 // Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
 //
+// # A change of roster
+//
+// A block that names a new roster fails every trade in the pipeline with stale_roster, since no later block could
+// count it. Batches that are on their way still get a certificate, which is offered until a block has listed it.
+//
 // # The beat
 //
 // A gateway cuts its waiting trades at each multiple of its beat on the wall clock, so gateways cut together

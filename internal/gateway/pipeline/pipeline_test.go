@@ -40,6 +40,7 @@ type sim struct {
 	offered           int
 	closed            int
 	tickets           map[batch.ID][]int
+	listed            map[batch.ID]bool
 	unsealed, callUps int
 	shares            [quorum.MaxSeats]int // that each seat was sent
 	spares            int                  // columns in the deliveries that followed a first trip
@@ -68,7 +69,7 @@ func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim 
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &sim{
 		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(batch.LongestBeat), outcomes: map[int]code.Code{},
-		tickets: map[batch.ID][]int{}, arrivals: map[int]time.Time{},
+		tickets: map[batch.ID][]int{}, listed: map[batch.ID]bool{}, arrivals: map[int]time.Time{},
 		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
 		signs:   func(int) (time.Duration, bool) { return 0, true },
 		refuses: func(int, int) bool { return false },
@@ -129,6 +130,7 @@ func (s *sim) step() {
 		s.offerTimes = append(s.offerTimes, s.now)
 		if delay, ok := s.orders(); ok {
 			s.after(delay, func() {
+				s.listed[c.Batch] = true
 				s.p.Ordered(c, func(_, trade int) { s.end(trade, "") })
 				s.step()
 			})

@@ -30,7 +30,9 @@ func (p *Pipeline[T]) setAside(f *flight[T], trades []int) bool {
 	}
 	again, size := slices.Clip(p.again), 0
 	for _, i := range trades {
-		again = append(again, f.trades[i])
+		if !f.abandoned {
+			again = append(again, f.trades[i])
+		}
 	}
 	for _, t := range again {
 		size += t.Prepared.Size()

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/share"
 )
 
 // A Trade is one trade of a batch, with the dealers' verdicts on it.
 type Trade[M comparable] struct {
 	Member M
-	R      [32]byte // of its commitment, the same each time that it is sent
+	ID     share.ID // the same each time that it is sent, even as another draft
 	// Look stands for everything by which a dealer can tell trades apart. Only
 	// trades that look the same are compared.
 	Look    uint64
@@ -68,18 +69,18 @@ type counted[M comparable] struct{ newer, older map[stake[M]]bool }
 // A stake names its member, so that nobody spends another's by replaying its trade.
 type stake[M comparable] struct {
 	member M
-	r      [32]byte
+	id     share.ID
 }
 
 func (c *counted[M]) add(t Trade[M]) {
 	if c.newer == nil || len(c.newer) == maxCounted {
 		c.newer, c.older = make(map[stake[M]]bool), c.newer
 	}
-	c.newer[stake[M]{t.Member, t.R}] = true
+	c.newer[stake[M]{t.Member, t.ID}] = true
 }
 
 func (c *counted[M]) has(t Trade[M]) bool {
-	s := stake[M]{t.Member, t.R}
+	s := stake[M]{t.Member, t.ID}
 	return c.newer[s] || c.older[s]
 }
 

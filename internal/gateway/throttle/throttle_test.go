@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/share"
 )
 
 const (
@@ -56,16 +57,16 @@ var lies = map[string]lie{
 	"each its half":  eachAlone(0.5),
 }
 
-func newR() (r [32]byte) {
-	binary.BigEndian.PutUint64(r[:], rand.Uint64())
-	return r
+func newID() (id share.ID) {
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	return id
 }
 
 // honestBatch draws senders nearly as Zipf(1) does, with member 0 the busiest.
 func honestBatch(size int, zipf *rand.Zipf) []Trade[int] {
 	batch := make([]Trade[int], size)
 	for i := range batch {
-		batch[i].R = newR()
+		batch[i].ID = newID()
 		if batch[i].Member = int(zipf.Uint64()); batch[i].Member == 1 {
 			batch[i].Look = rare
 		}
@@ -108,7 +109,7 @@ func TestLiarsFrameNobodyByATradeThatIsSentAgain(t *testing.T) {
 	var book Book[int]
 	batch := make([]Trade[int], 40)
 	for i := range batch {
-		batch[i] = Trade[int]{Member: i, R: newR()}
+		batch[i] = Trade[int]{Member: i, ID: newID()}
 	}
 	batch[0].Refused = liars
 	for n := range 1000 {
@@ -126,7 +127,7 @@ func TestTradesThatArePointedOutDoNotThrottleTheirMember(t *testing.T) {
 	for n := range 100 {
 		batch := make([]Trade[int], 40)
 		for i := range batch {
-			batch[i] = Trade[int]{Member: i, R: newR()}
+			batch[i] = Trade[int]{Member: i, ID: newID()}
 		}
 		batch[0].Refused.Add(0)
 		shuffle(batch, r)
@@ -144,7 +145,7 @@ func TestAccomplicesFrameNobody(t *testing.T) {
 	for n := range 20_000 {
 		batch := make([]Trade[int], 16)
 		for i := range batch {
-			batch[i].Member, batch[i].R = i, newR()
+			batch[i].Member, batch[i].ID = i, newID()
 		}
 		shuffle(batch, r)
 		refuseWhere(func(_ int, t Trade[int], r *rand.Rand) bool { return t.Member < 8 && r.IntN(8) <= n%8 })(batch, r)
@@ -200,7 +201,7 @@ func tradesUntilCaught(t *testing.T, seed uint64, size, victims, limit int, lie 
 	zipf := rand.NewZipf(r, 1.001, 1, 40_000)
 	var book Book[int]
 	for n := range limit {
-		bad := Trade[int]{Member: cheater, R: newR()}
+		bad := Trade[int]{Member: cheater, ID: newID()}
 		for _, seat := range r.Perm(64)[:victims] {
 			bad.Refused.Add(seat)
 		}

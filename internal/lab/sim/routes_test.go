@@ -83,7 +83,7 @@ func (w *routeWatcher) note(m peer.Method, gateway sign.PublicKey, request []byt
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i := range len(delivery.Manifest.Commitments) / share.CommitmentSize { // a short delivery has none
+	for i := range len(delivery.Manifest.Commitments) / delivery.Manifest.Form.CommitmentSize() { // a short delivery has none
 		c := delivery.Manifest.At(i)
 		w.commitments[c.ID()], w.saves[c.ID()] = c, w.saves[c.ID()].with(gateway)
 	}
