@@ -394,6 +394,30 @@ func TestHoldersAreToldThatVersion3TakesEffectAtOnce(t *testing.T) {
 	}
 }
 
+func TestHoldersAreToldWhatVersion4AsksOfMembers(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	shown := func(version uint32) string {
+		p := proposal(l, AllowVersion, 0)
+		p.Protocol = version
+		plan, err := p.Plan(l.Genesis, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return plan.String()
+	}
+	for _, want := range []string{"`sealed member upgrade`", "allows version 3 at once", "all the incoming dealers"} {
+		if !strings.Contains(shown(committee.KeyedVersion), want) {
+			t.Errorf("the holders are not told %q:\n%s", want, shown(committee.KeyedVersion))
+		}
+	}
+	if warning := "Do not sign"; strings.Contains(shown(committee.Version), warning) || !strings.Contains(shown(committee.Version+1), warning) {
+		t.Error("the holders must be warned exactly of a version that this build lacks")
+	}
+	if !strings.Contains(shown(committee.UrgentVersion), "members need only version 2") {
+		t.Errorf("of version 3 the holders are told:\n%s", shown(committee.UrgentVersion))
+	}
+}
+
 // A holder cannot tell a newcomer's key or address from the writer's own, so the operator must have signed them.
 func TestHoldersSignOnlyANewcomerThatItsOperatorListed(t *testing.T) {
 	l := ledgertest.New(t, 4)

@@ -32,6 +32,30 @@ func TestANodeReportNamesThePositionsOfBatchesThatItDoesNotList(t *testing.T) {
 	}
 }
 
+func TestALedgerReportCountsTheNodesThatAreReadyForTheVersionToRiseTo(t *testing.T) {
+	for _, c := range []struct {
+		inForce, allowed uint32
+		supports         []uint32
+		want             string
+	}{
+		{2, 2, []uint32{3, 3, 3}, "; 3 of 3 nodes say that they support version 3"},
+		{2, 2, []uint32{3, 4, 99}, "; 2 of 3 nodes say that they support version 4"},
+		{2, 3, []uint32{3, 3, 3}, "; nodes and auditors need 3"},
+		{2, 3, []uint32{3, 4, 4}, "; 2 of 3 nodes say that they support version 4"},
+		{4, 4, []uint32{4, 4, 4}, ""},
+		{4, 4, []uint32{4, 5, 4}, "; 1 of 3 nodes say that they support version 5"},
+	} {
+		r := new(LedgerReport)
+		r.Protocol = c.inForce
+		for seat, supports := range c.supports {
+			r.Processes = append(r.Processes, Line{Seat: &seat, Supports: supports, allowed: c.allowed})
+		}
+		if got := r.readinessForNextVersion(); got != c.want {
+			t.Errorf("%+v: %q", c, got)
+		}
+	}
+}
+
 // In a crowdedNetwork each node's account takes 3 KB, of a link that they share equally.
 type crowdedNetwork struct {
 	scriptedNetwork
