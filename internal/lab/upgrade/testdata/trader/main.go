@@ -1,11 +1,14 @@
-// Trader submits trades at a steady rate as the member of a profile until its input
-// ends, and then reads them all back. It prints "position id" for each, and exits 1 if any fails.
+// Trader submits trades at a steady rate as the member of a profile, and reads each back. It stops when its input
+// ends, or the ledger proves this build too old. It prints "position id body" for each trade, with position 0
+// if too_old left the trade in doubt. It exits 1 on any other error.
+//
+// It is also compiled against the SDK of the last release, so it may use only what that has.
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -19,58 +22,53 @@ import (
 const (
 	interval = 20 * time.Millisecond
 	patience = 2 * time.Minute
-	readers  = 256
 )
 
 func main() {
 	m, err := client.Open(os.Args[1])
-	check(err)
-	ended := make(chan struct{})
-	go func() {
-		io.Copy(io.Discard, os.Stdin)
-		close(ended)
-	}()
-	var trades sync.WaitGroup
-	reading := make(chan struct{}, readers)
-	for tick := time.Tick(interval); ; {
-		select {
-		case <-tick:
-			trades.Go(func() {
-				id, body := save(m)
-				<-ended
-				reading <- struct{}{}
-				readBack(m, id, body)
-				<-reading
-			})
-		case <-ended:
-			trades.Wait()
-			return
-		}
-	}
-}
-
-func save(m *client.Member) (client.ID, []byte) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	body := []byte(rand.Text())
-	receipt, err := m.Submit(ctx, m.Address(), body)
-	check(err)
-	fmt.Println(receipt.Position, receipt.ID)
-	return receipt.ID, body
-}
-
-func readBack(m *client.Member, id client.ID, body []byte) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	trade, err := m.Read(ctx, id)
-	check(err)
-	if !bytes.Equal(trade.Body, body) {
-		log.Fatalf("trade %v reads as another", id)
-	}
-}
-
-func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	trading, stop := context.WithCancelCause(context.Background())
+	go func() {
+		io.Copy(io.Discard, os.Stdin)
+		stop(nil)
+	}()
+	var trades sync.WaitGroup
+	for tick := time.Tick(interval); trading.Err() == nil; <-tick {
+		trades.Go(func() {
+			err := trade(m)
+			if errors.Is(err, client.ErrTooOld) {
+				stop(err)
+			} else if err != nil {
+				log.Fatal(err)
+			}
+		})
+	}
+	trades.Wait()
+	log.Print(context.Cause(trading))
+}
+
+func trade(m *client.Member) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	body := rand.Text()
+	draft, err := m.Prepare(m.Address(), []byte(body))
+	if err != nil {
+		return err
+	}
+	receipt, err := m.Save(ctx, draft)
+	if receipt == nil {
+		fmt.Println(0, draft.ID(), body)
+		return err
+	}
+	fmt.Println(receipt.Position, receipt.ID, body)
+	if err != nil {
+		return err
+	}
+	read, err := m.Read(ctx, receipt.ID)
+	if err == nil && string(read.Body) != body {
+		return fmt.Errorf("trade %v reads as another", receipt.ID)
+	}
+	return err
 }
