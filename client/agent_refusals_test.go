@@ -100,7 +100,7 @@ func TestAnAgentTellsACutOffUploadFromAPausedOne(t *testing.T) {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		g.must(err)
 		defer conn.Close()
-		_, err = fmt.Fprintf(conn, "POST /v1/trades?to=bob HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nContent-Length: 10\r\n\r\nhalf", token)
+		_, err = fmt.Fprintf(conn, "POST /v1/trades?to=bob HTTP/1.1\r\nHost: agent\r\nIdempotency-Key: order\r\nAuthorization: Bearer %s\r\nContent-Length: 10\r\n\r\nhalf", token)
 		g.must(err, conn.(*net.TCPConn).CloseWrite())
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		g.must(err)

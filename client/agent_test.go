@@ -114,8 +114,8 @@ func TestOldVotingKeysForgeNoDisclosureForAnAgent(t *testing.T) {
 	}
 	unsaved := splitter.Split(&second)
 	forgeries := map[string][]byte{
-		"an earlier time":   resealed(func(h *ledger.Header) { h.TimeMs = 1 }),
-		"an earlier roster": resealed(func(h *ledger.Header) { h.Roster = ledger.RosterRef{} }),
+		"an earlier time": resealed(func(h *ledger.Header) { h.TimeMs = 1 }),
+		"another roster":  resealed(func(h *ledger.Header) { h.Roster.Digest[0] ^= 1 }),
 		"a second body": forge(g.ForgeReceipt(receipt.Epoch, wire.Marshal(receiptTemplate(g.site, block, unsaved.Commitment))),
 			map[string]any{"ciphertext": unsaved.Ciphertext}),
 	}

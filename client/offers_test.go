@@ -117,6 +117,7 @@ func TestAnOfferCountsFromTheLedgersTime(t *testing.T) {
 
 		g.bad.set(refusing(client.ErrUnauthenticated))
 		g.good.set(refusing(client.ErrUnauthenticated))
+		m = g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author) // which has yet to learn the ledger's time
 		if _, err := deal.Propose(t.Context(), m, terms); !errors.Is(err, client.ErrUnauthenticated) {
 			t.Errorf("with a clock that no gateway takes, the offer gives %v", err)
 		}

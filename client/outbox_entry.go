@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/sale"
 	"tidewater.example/sealed/internal/storage/queue"
 )
 
@@ -56,6 +57,20 @@ func (e *entry) order(m *Member) Order {
 		order.Check = func(ctx context.Context) error { return e.Offer.checkOpen(ctx, m) }
 	}
 	return order
+}
+
+// isHopeless reports whether the roster at hand would refuse the entry's order, as when it names keys that have been replaced.
+func (e *entry) isHopeless(m *Member) bool {
+	r := m.ledger.Roster()
+	card, listed := r.ByName(e.To)
+	if e.To == "" {
+		card, listed = r.ByKey(e.Address.Sign)
+	}
+	if !listed || card.Retired() {
+		return true
+	}
+	body, err := e.order(m).Body(m.Address(), card.Address)
+	return err != nil || sale.CheckBody(body, m.Address().Sign, card.Sign) != nil
 }
 
 func (o *Outbox) decode(r queue.Record) *entry {

@@ -369,7 +369,7 @@ func TestAnOutboxNeverDisownsItsCallersDraft(t *testing.T) {
 	}
 	submit := func(dir string, bodyOfCall func(int) ([]byte, error)) (*client.Receipt, error) {
 		calls := 0
-		return restart(dir).SubmitTo(ctx, "order", "bob", func(_, _ client.Address) ([]byte, error) {
+		return restart(dir).SubmitTo(ctx, dir, "bob", func(_, _ client.Address) ([]byte, error) {
 			calls++
 			return bodyOfCall(calls)
 		})

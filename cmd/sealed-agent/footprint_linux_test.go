@@ -43,7 +43,7 @@ func (p *process) measure(what string, count, atOnce int, body string, request f
 	for i := range count {
 		callers.Go(func() error {
 			began := time.Now()
-			r, err := p.try(request(i), "", body)
+			r, err := p.try(request(i), client.NewKey(), body)
 			answers[i], took[i] = string(r.body), time.Since(began)
 			if err == nil && r.status != 200 {
 				err = fmt.Errorf("%s: %d %s", what, r.status, r.body)

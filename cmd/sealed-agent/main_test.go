@@ -70,8 +70,8 @@ func dealAndCancel(t *testing.T, c *devnet.Cluster) {
 	if taker.call(200, fmt.Sprint("GET /v1/trades/", first.ID), "", "") != largest {
 		t.Error("the largest trade was read back changed")
 	}
-	maker.refuses(409, "replayed", "POST /v1/trades?to=m3", "largest", "another body")
-	maker.refuses(409, "replayed", "POST /v1/trades?to=m4", "largest", largest)
+	maker.refuses(422, "replayed", "POST /v1/trades?to=m3", "largest", "another body")
+	maker.refuses(422, "replayed", "POST /v1/trades?to=m4", "largest", largest)
 	maker.refuses(422, "unknown_member", "POST /v1/trades?to=nobody&wait=300", "typo", "x")
 	maker.refuses(400, "malformed", "POST /v1/trades?to=m3&wait=300", "typo", "ENRG\x01 is no sale")
 	maker.refuses(400, "malformed", fmt.Sprint("POST /v1/trades/", first.ID, "/cancellation"), "", "")
@@ -81,12 +81,13 @@ func dealAndCancel(t *testing.T, c *devnet.Cluster) {
 		t.Errorf("refusals that their callers saw are still listed: %+v", left)
 	}
 
-	offer := maker.call(200, "POST /v1/offers", "", terms("m3", ""))
+	offer := maker.call(200, "POST /v1/offers", client.NewKey(), terms("m3", ""))
 	accepted := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals?wait=300", "first", offer))
-	for _, key := range []string{"", "second", "second"} {
-		if p := taker.refuses(409, "replayed", "POST /v1/deals", key, offer); p.SavedAs == nil || *p.SavedAs != accepted.ID {
-			t.Errorf("a second acceptance does not name the first: %+v", p)
-		}
+	if p := taker.refuses(422, "replayed", "POST /v1/deals", "", offer); p.SavedAs == nil || *p.SavedAs != accepted.ID {
+		t.Errorf("a second acceptance does not name the first: %+v", p)
+	}
+	if again := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals", "second", offer)); again.ID != accepted.ID {
+		t.Error("a second key has saved the offer again")
 	}
 	trade := fmt.Sprint(" /v1/trades/", accepted.ID)
 	if r := decode[deal.Record](t, maker.call(200, "GET"+trade+"/record", "", "")); r.Deal == nil || r.Deal.Buyer != "m2" {
@@ -171,21 +172,21 @@ func queueThroughAnOutage(t *testing.T, c *devnet.Cluster) {
 	p, maker := start(t, c.ProfileDir("m6")), start(t, c.ProfileDir("m7"))
 	p.call(202, "POST /v1/trades?to=m7&wait=1", "kept", "kept")
 	p.call(202, "POST /v1/trades?to=m7&wait=0", "kept", "kept")
-	p.refuses(409, "replayed", "POST /v1/trades?to=m7", "kept", "changed")
+	p.refuses(422, "replayed", "POST /v1/trades?to=m7", "kept", "changed")
 	p.call(202, "POST /v1/trades?to=nobody&wait=0", "typo", "typo")
-	p.call(202, "POST /v1/trades?to=m7&wait=0", "", "no key")
-	p.refuses(409, "replayed", "POST /v1/trades?to=m7&wait=0", "", "no key")
-	p.call(202, "POST /v1/trades?to=m7&wait=0", "a second", "no key")
+	p.refuses(400, "malformed", "POST /v1/trades?to=m7&wait=0", "", "equal")
+	p.call(202, "POST /v1/trades?to=m7&wait=0", client.NewKey(), "equal")
+	p.call(202, "POST /v1/trades?to=m7&wait=0", "a second", "equal")
 	regretted := decode[agent.OutboxEntry](t, p.call(202, "POST /v1/trades?to=m7&wait=0", "regretted", "regretted"))
-	offer := maker.call(200, "POST /v1/offers", "", terms("m6", ""))
+	offer := maker.call(200, "POST /v1/offers", client.NewKey(), terms("m6", ""))
 	p.call(202, "POST /v1/deals?wait=0", "deal", offer)
-	p.call(204, "DELETE /v1/outbox/"+regretted.Ticket, "", "")
+	p.refuses(409, "in_doubt", "DELETE /v1/outbox/"+regretted.Ticket+"?wait=0", "", "")
 	p.kill()
 	backup := c.ProfileDir("backup")
 	must(t, exec.Command("cp", "-a", p.profile, backup).Run())
 
 	p = start(t, p.profile)
-	if entries := p.outbox(); len(entries) != 5 || entries[0].Key != "kept" || entries[4].Kind != "deal" {
+	if entries := p.outbox(); len(entries) != 6 || entries[0].Key != "kept" || entries[4].Kind != "withdrawal" || entries[5].Kind != "deal" {
 		t.Fatalf("after a kill the outbox holds %+v", entries)
 	}
 	must(t, c.Revive(t.Context(), gateways...))
@@ -193,9 +194,11 @@ func queueThroughAnOutage(t *testing.T, c *devnet.Cluster) {
 	must(t, err)
 	dealBody, err := parsed.Body()
 	must(t, err)
-	want := map[string]int{"kept": 1, "no key": 2, string(dealBody): 1}
+	want := map[string]int{"kept": 1, "equal": 2, string(dealBody): 1}
 	drain := func(p *process) {
 		t.Helper()
+		p.call(204, "DELETE /v1/outbox/"+regretted.Ticket+"?wait=300", "", "")
+		p.refuses(410, "ended", "POST /v1/trades?to=m7&wait=300", "regretted", "regretted")
 		if failed := p.drained(); len(failed) != 1 || failed[0].Key != "typo" || failed[0].Error.Code != client.ErrUnknownMember {
 			t.Errorf("these failed: %+v", failed)
 		}
@@ -220,34 +223,36 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 		stranger.refuses(401, "bad_token", "GET /v1/outbox", "", "")
 	}
 	for _, bad := range []struct{ request, key, body, says string }{
-		{"POST /v1/trades", "", "x", "to"},
-		{"POST /v1/trades?to=m1", "", "", "body"},
+		{"POST /v1/trades?to=m1", "", "x", "Idempotency-Key"},
+		{"POST /v1/trades?to=m1", "at:noon", "x", "UTC"},
+		{"POST /v1/trades", "k", "x", "to"},
+		{"POST /v1/trades?to=m1", "k", "", "body"},
 		{"POST /v1/trades?to=m1&to=m2", "", "x", "twice"},
 		{"POST /v1/trades?to=m1&wait=", "", "x", "empty"},
-		{"POST /v1/trades?to=m1&wait=-1", "", "x", "wait"},
-		{"POST /v1/trades?to=m1&ref=1", "", "x", "ref"},
+		{"POST /v1/trades?to=m1&wait=-1", "k", "x", "wait"},
+		{"POST /v1/trades?to=m1&ref=1", "k", "x", "ref"},
 		{"POST /v1/trades?to=m1", " ", "x", "Idempotency-Key"},
 		{"POST /v1/trades?to=m1", "\xe9", "x", "Idempotency-Key"},
 		{"POST /v1/trades?to=m1", "sealed/accept/1", "x", "Idempotency-Key"},
 		{"GET /v1/trades/17", "", "", "id"},
 		{"GET /v1/inbox?since=yesterday", "", "", "since"},
-		{"POST /v1/offers", "", "{", "EOF"},
-		{"POST /v1/offers", "", terms("m1", `, "amount_wh": 8`), "duplicate"},
-		{"POST /v1/offers", "", terms("m1", `, "Note": "x"`), "Note"},
-		{"POST /v1/offers", "", strings.Replace(terms("m1", ""), "7,", "7.5,", 1), "amount_wh"},
-		{"POST /v1/offers", "", strings.Replace(terms("m1", ""), " 0,", " null,", 1), "price"},
-		{"POST /v1/offers", "", strings.Replace(terms("m1", ""), `"price_millionths_per_kwh": 0,`, "", 1), "price"},
-		{"POST /v1/offers", "", terms("m0", ""), "seller is the buyer"},
+		{"POST /v1/offers", "k", "{", "EOF"},
+		{"POST /v1/offers", "k", terms("m1", `, "amount_wh": 8`), "duplicate"},
+		{"POST /v1/offers", "k", terms("m1", `, "Note": "x"`), "Note"},
+		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), "7,", "7.5,", 1), "amount_wh"},
+		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), " 0,", " null,", 1), "price"},
+		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), `"price_millionths_per_kwh": 0,`, "", 1), "price"},
+		{"POST /v1/offers", "k", terms("m0", ""), "seller is the buyer"},
 	} {
 		if problem := p.refuses(400, "malformed", bad.request, bad.key, bad.body); !strings.Contains(problem.Message, bad.says) {
 			t.Errorf("%s: %q does not say %q", bad.request, problem.Message, bad.says)
 		}
 	}
-	p.refuses(413, "too_large", "POST /v1/trades?to=m1", "", strings.Repeat("x", client.MaxBody+1))
+	p.refuses(413, "too_large", "POST /v1/trades?to=m1", "k", strings.Repeat("x", client.MaxBody+1))
 	p.refuses(404, "not_found", "PUT /v1/trades", "", "")
 	p.refuses(404, "not_found", "DELETE /v1/outbox/..%2Flock", "", "")
 	p.refuses(500, "bad_config", "GET /v1/inbox", "", "")
-	p.refuses(422, "expired_offer", "POST /v1/offers", "", terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
+	p.refuses(422, "expired_offer", "POST /v1/offers", "k", terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
 
 	offer := p.call(200, "POST /v1/offers", "auction", terms("m1", ""))
 	p.kill()
@@ -255,7 +260,7 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 	if again := p.call(200, "POST /v1/offers", "auction", "\ufeff"+terms("m1", "")+"\r\n"); again != offer {
 		t.Errorf("one key gave two offers:\n%s\n%s", offer, again)
 	}
-	p.refuses(409, "replayed", "POST /v1/offers", "auction", terms("m2", ""))
+	p.refuses(422, "replayed", "POST /v1/offers", "auction", terms("m2", ""))
 	p.refuses(422, "foreign_offer", "POST /v1/deals?wait=0", "", offer)
 	taker.refuses(422, "bad_offer", "POST /v1/deals?wait=0", "", strings.Replace(offer, `"amount_wh":7`, `"amount_wh":8`, 1))
 	if entries := append(p.outbox(), taker.outbox()...); len(entries) > 0 {
@@ -268,7 +273,7 @@ func TestAStoppingAgentTellsItsCallersWhatIsQueued(t *testing.T) {
 	p := start(t, layOut(t, devnet.Options{Dealers: 4}).ProfileDir("m0"))
 	answered := make(chan response, 1)
 	go func() {
-		r, _ := p.try("POST /v1/trades?to=m1&wait=300", "", "x")
+		r, _ := p.try("POST /v1/trades?to=m1&wait=300", "k", "x")
 		answered <- r
 	}()
 	for len(answered)+len(p.outbox()) == 0 {

@@ -3,13 +3,15 @@
 
 Usage: deal.py SELLER_URL SELLER_PROFILE BUYER_NAME BUYER_URL BUYER_PROFILE
 
-It needs only Python's standard library. Each request that signs or saves has a key, so a second run makes no second deal.
+It needs only Python's standard library. Each request that signs or saves has a dated key, so a second run makes no second deal.
 """
 
 import json
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import closing
+from datetime import datetime, timezone
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Literal, Optional, TypedDict, cast
@@ -95,17 +97,28 @@ class Agent:
         return answer
 
 
+def key_prefix(path: Path) -> str:
+    """Returns the beginning of a dated key. Its time is stored before the first attempt, so that every retry has the same key."""
+    if not path.exists() or path.stat().st_size == 0:
+        with path.open("w") as file:
+            file.write(datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ"))
+            file.flush()
+            os.fsync(file.fileno())
+    return f"at:{path.read_text()}/"
+
+
 def main(seller_url: str, seller_profile: str, buyer_name: str, buyer_url: str, buyer_profile: str) -> None:
     seller, buyer = Agent(seller_url, seller_profile), Agent(buyer_url, buyer_profile)
+    made = key_prefix(Path(seller_profile, "example-deal.made"))
 
-    reading = seller.save("reading-3", buyer_name, b"the meter stands at 1204 kWh")
+    reading = seller.save(made + "reading-3", buyer_name, b"the meter stands at 1204 kWh")
     print(buyer.read(reading["id"]).decode())
 
     proposal = Proposal(
         to=buyer_name, side="sell", amount_wh=5000, price_millionths_per_kwh=-1500,
         start="2027-06-01T14:00:00+02:00", end="2027-06-01T14:15:00+02:00",
     )
-    receipt = buyer.accept("auction-10", seller.offer("auction-10", proposal))
+    receipt = buyer.accept(made + "auction-10", seller.offer(made + "auction-10", proposal))
     for item in seller.inbox(after=reading["position"]):
         if item["id"] == receipt["id"]:
             deal = item["deal"]

@@ -144,8 +144,17 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-func (a *Agent) upgrade(context.Context) error {
-	return client.ErrNeedsUpgrade.Errorf("run `sealed member upgrade`")
+// upgrade takes the member's step with no option, each of which would be the owner's word for something.
+func (a *Agent) upgrade(ctx context.Context) error {
+	report, err := a.member.Upgrade(ctx, client.UpgradeOptions{})
+	if err != nil {
+		return err
+	}
+	a.options.Log.Info("the member is upgraded; back up its profile", "old_references", report.References)
+	if len(report.Unsent) > 0 {
+		a.options.Log.Warn("an earlier build left orders unsaved; the agent sends those of its own queue, and `sealed member upgrade` lists all", "orders", len(report.Unsent))
+	}
+	return nil
 }
 
 // Roster returns the newest roster that the agent has.

@@ -19,7 +19,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -67,13 +66,6 @@ func Create(dir string, seed [32]byte, genesisPath, rosterPath string) (*Profile
 	}
 	if err == nil {
 		err = plain.Create(filepath.Join(dir, settingsFile), content)
-	}
-	outbox := filepath.Join(dir, member.OutboxFolder)
-	if err == nil {
-		err = plain.MakeDir(outbox)
-	}
-	if err == nil {
-		err = member.Stamp{State: member.Complete, Key: share.NewKeys(seed).Address().Sign}.Write(outbox)
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return nil, code.BadConfig.Errorf("%s holds a profile already; choose another folder", dir)
