@@ -32,8 +32,8 @@
 //   - junk_roots. Needs: a gateway. Does: Certifies batches in which up to a third of the column roots are junk.
 //   - selective. Needs: a gateway. Does: Delivers to a bare quorum, and shows each certificate to half of the
 //     dealers.
-//   - counterfeiter. Needs: a gateway. Does: Answers with forged receipts, other trades' receipts, and made-up
-//     refusals.
+//   - counterfeiter. Needs: a gateway. Does: Answers with forged receipts, other trades' receipts, made-up
+//     refusals, and false proofs of a change of roster.
 //   - tamperer. Needs: a gateway. Does: Spoils the answers, blocks, committees, registries and proofs of the tip
 //     that it relays.
 //

@@ -127,6 +127,7 @@ var excuses = []error{
 	code.Malformed.Errorf("not a split"),
 	code.UnknownMember.Errorf("this key is not on the roster"),
 	code.StaleEpoch.Errorf("the epoch has closed"),
+	code.StaleRoster.Errorf("another roster is in force"),
 	code.Throttled.After(time.Minute, "this member has sent bad shares"),
 	code.Overloaded.After(time.Minute, "the gateway has more than it can serve"),
 }
@@ -145,6 +146,9 @@ func (c *counterfeiter) answer(_ context.Context, question any, truth func() (an
 		if c.lied(); oneIn(2) {
 			return bearing(*other), nil
 		}
+		if _, submit := question.(*api.SubmitRequest); submit && oneIn(4) {
+			return c.falseStaleness(*other), nil
+		}
 		return nil, excuses[rand.IntN(len(excuses))]
 	}
 	answer, err := truth()
@@ -160,6 +164,19 @@ func (c *counterfeiter) answer(_ context.Context, question any, truth func() (an
 		return bearing(flipped(receipt)), nil
 	}
 	return answer, nil
+}
+
+// falseStaleness claims a change of roster by the sealed header in a receipt, as it is or with a later roster written into it.
+func (c *counterfeiter) falseStaleness(receipt []byte) *api.SubmitResponse {
+	var r ledger.Receipt
+	if wire.Unmarshal(receipt, &r) != nil {
+		return &api.SubmitResponse{StaleRoster: receipt}
+	}
+	sealed := ledger.SealedHeader{Header: r.Header, Seal: r.Seal}
+	if oneIn(2) {
+		sealed.Header.Roster.Number++
+	}
+	return &api.SubmitResponse{StaleRoster: wire.Marshal(&sealed)}
 }
 
 // A tamperer spoils half of what it relays to readers: answers, the seats that

@@ -156,8 +156,8 @@ func (l *Load) overhear(draft *client.Draft, entry history.Trade) {
 	}
 }
 
-// garbage fails at each depth in turn: decoding, the commitment, the proof, and
-// at last the reader, for whom a valid split of junk is saved.
+// garbage fails at each depth in turn: decoding, the commitment or its roster, the proof of
+// the shares or of the ID, and at last the reader, for whom a valid split of junk is saved.
 func (c cheaters) garbage(ctx context.Context, p ploy) {
 	dealing, depth := p.splitter.Deal(p.draft), mathrand.IntN(4)
 	if p.Junk = depth == 3; p.Junk {
@@ -177,11 +177,34 @@ func (c cheaters) garbage(ctx context.Context, p ploy) {
 		c.record.Bad(p.BadTrade, cmp.Or[error](err, code.BadReceipt.Errorf("a gateway answered noise with a receipt")))
 		return
 	case 1:
-		rand.Read(split.Ciphertext)
+		if mathrand.IntN(2) == 0 || dealing.Commitment.Roster == 0 {
+			rand.Read(split.Ciphertext)
+		} else {
+			dealing.Commitment.Roster-- // sound, but no block may count it
+			split = p.splitter.Seal(dealing)
+		}
 	case 2:
-		split.Proof[0] = group.RandomScalar(rand.Reader)
+		if o := c.overheard[0].Load(); o == nil || mathrand.IntN(3) == 0 {
+			split.Proof[0] = group.RandomScalar(rand.Reader)
+		} else {
+			split = usurping(p, dealing, p.splitter.Deal(o.draft))
+		}
 	}
 	c.submit(ctx, p, split)
+}
+
+// usurping returns the ploy's trade under the ID of an honest one, which may still be in flight. Either it has
+// a sound proof for a K that is not that ID's, or it has that ID's K and a proof that lacks its secret.
+func usurping(p ploy, own, honest *share.Dealing) *client.Split {
+	var draft share.Draft
+	_ = wire.Unmarshal(client.MarshalDraft(p.draft), &draft) // the SDK has just made it
+	m := own.Commitment
+	m.Birth, m.Serial = honest.Commitment.Birth, honest.Commitment.Serial
+	dealing := share.Deal(p.splitter.Scope(), m, &draft.Trade, own.Ciphertext)
+	if mathrand.IntN(2) == 0 {
+		dealing.K = honest.K
+	}
+	return p.splitter.Seal(dealing)
 }
 
 func (c cheaters) submit(ctx context.Context, p ploy, split *client.Split) {

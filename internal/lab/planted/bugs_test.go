@@ -113,7 +113,7 @@ var bugs = []bug{
 	}, []string{"P8: a stranger read a trade"}},
 
 	{"a trade's polynomial is a degree short", []edit{
-		{"internal/crypto/share/split.go", "d.F.AtSeats(d.KeyShares)", "d.F[t-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
+		{"internal/crypto/share/deal.go", "d.F.AtSeats(d.KeyShares)", "d.F[len(d.F)-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
 	}, []string{"P10: too few dealers opened a trade"}},
 
 	{"a re-sharing is a degree short", []edit{
@@ -128,8 +128,11 @@ var bugs = []bug{
 		{"internal/node/deliver.go", "defer clear(keyShares)", `defer clear(keyShares); dl.Log.Info("opened", "first", keyShares[0])`},
 	}, []string{"P10: a secret lies in the open: a key share, in the log"}},
 
-	{"an author always reads with one key", []edit{
-		{"internal/crypto/share/keys.go", "digest.AuthorKey, k.seed[:], r[:]", "digest.AuthorKey, k.seed[:]"},
+	{"a party always reads with one key", []edit{
+		{"internal/crypto/share/commitment.go", "shared[:], m.R[:], id[:])", "shared[:], id[:0])"},
+		{"internal/crypto/share/draft.go", "p := m.partyKey(party, shared)", "shared = [...]group.Encoded{keys.Address().Read, to.Read}[party]; p := m.partyKey(party, shared)"},
+		{"internal/crypto/share/keys.go", "return m.partyKey(party, shared),", "return m.partyKey(party, k.Address().Read),"},
+		{"internal/crypto/share/open.go", "partyKey(c.party, shared[i])", "partyKey(c.party, keys[i])"},
 	}, []string{"P11: two trades of one member can be linked"}},
 
 	{"a query carries its member's key", []edit{

@@ -50,8 +50,8 @@ func (r *Run) links() {
 	for _, t := range r.targets {
 		for _, s := range t.sightings {
 			c := s.Manifest.At(s.index)
-			seen.add(t.Trade, c.R[:], c.Readers[0][:], c.Readers[1][:], c.Binding[:], s.Manifest.Piece(&s.Column, s.index),
-				s.item(s.Ts), s.item(s.Zeros), s.item(s.Responses), s.item(s.Paths))
+			seen.add(t.Trade, c.R[:], c.Readers[0][:], c.Readers[1][:], c.Serial[:], c.Binding[:], s.Manifest.Piece(&s.Column, s.index),
+				s.item(s.Ts), s.item(s.Ks), s.item(s.Zeros), s.item(s.Responses), s.item(s.Paths))
 			if sealed := s.item(s.Sealed); !spoiltZeros(sealed) || !r.Order.Committees[s.Manifest.Epoch].Seats[s.Column.Seat].Keyless() {
 				seen.add(t.Trade, sealed)
 			}

@@ -173,6 +173,9 @@ func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 		}
 		n.add(shared[:], key)
 		addScalars(n, key, secret, trade.Secret)
+		if trade.Form == share.KeyedForm {
+			n.add(trade.Order[:], key)
+		}
 		for at := 0; at < len(trade.Body); at += 64 { // within any piece, had it been left plain
 			n.add(trade.Body[at:], text)
 		}

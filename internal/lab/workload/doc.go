@@ -42,7 +42,8 @@
 //   - equivocate: Two signed trades with one ID, through two gateways at once. The victims get each one's share
 //     under the other's commitment.
 //   - replay: An honest member's split, in flight or long saved, as it was or spoilt for the victims.
-//   - garbage: Noise, a split that fails its commitment or its proof, or a valid split of junk. It ignores victims.
+//   - garbage: Noise, a split that fails its commitment or its proof, names a stale roster or claims an honest
+//     trade's ID, or a valid split of junk. It ignores victims.
 //
 // A trade with at most 21 victims is rightly saved, as long as 43 other dealers take it.
 package workload
