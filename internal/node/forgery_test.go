@@ -21,7 +21,7 @@ import (
 func (w *mesh) order(forged quorum.Seats) (id batch.ID, acks int) {
 	sitting := w.verifier().Latest()
 	scope := share.Scope{Ledger: w.Genesis.ID(), Epoch: sitting.Epoch, Size: sitting.Size()}
-	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.DeliveryKeys())
+	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.AuditKey(), sitting.DeliveryKeys())
 	ok(w.t, err)
 	author := share.NewKeys([32]byte{1})
 	var trades []*batch.Prepared

@@ -55,7 +55,7 @@ func TestAStreamPassesTheFullestBlockThroughADistantGateway(t *testing.T) {
 
 	sitting, author := c.Committee(c.ctx), share.NewKeys([32]byte{1})
 	scope := share.Scope{Ledger: c.Genesis.ID(), Epoch: sitting.Epoch, Size: sitting.Size()}
-	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.DeliveryKeys())
+	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.AuditKey(), sitting.DeliveryKeys())
 	ok(t, err)
 	draft, err := share.NewDraft(author, scope.Ledger, author.Address(), []byte("40 kWh at 0.21"), time.Now(), rand.Reader)
 	ok(t, err)

@@ -163,7 +163,7 @@ func (w *mesh) verifier() *ledger.Verifier {
 // certificate delivers a sound batch of one trade to some seats, and certifies it with the acks of signers.
 func (w *mesh) certificate(sitting *committee.Committee, to, signers quorum.Seats) []byte {
 	scope := share.Scope{Ledger: w.Genesis.ID(), Epoch: sitting.Epoch, Size: sitting.Size()}
-	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.DeliveryKeys())
+	splitter, err := share.NewSplitter(scope, sitting.Vault[0], sitting.AuditKey(), sitting.DeliveryKeys())
 	ok(w.t, err)
 	author := share.NewKeys([32]byte{1})
 	draft, err := share.NewDraft(author, scope.Ledger, author.Address(), []byte("40 kWh at 0.21"), time.Now(), rand.Reader)

@@ -79,7 +79,7 @@ func TestSeatWithoutAKeyRefusesAll(t *testing.T) {
 	w := newWorld(t, 7)
 	w.Delivery[3] = group.Encoded{}
 	var err error
-	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Delivery); err != nil {
+	if w.Splitter, err = share.NewSplitter(w.Scope, w.Vault, w.Audit, w.Delivery); err != nil {
 		t.Fatal(err)
 	}
 	_, trades := w.trades(1, 10)

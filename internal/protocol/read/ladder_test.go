@@ -473,7 +473,7 @@ func TestCheatingAuthors(t *testing.T) {
 		w := readtest.New(t, 4)
 		draft, c := w.Draft(100), w.Verifier.Latest()
 		fake := group.HashToScalar(digest.Query)
-		sp, err := share.NewSplitter(w.Splitter().Scope(), sharetest.Public(fake), c.DeliveryKeys())
+		sp, err := share.NewSplitter(w.Splitter().Scope(), sharetest.Public(fake), group.Encoded{}, c.DeliveryKeys())
 		if err != nil {
 			t.Fatal(err)
 		}
