@@ -393,7 +393,7 @@ func (p *placement) answerOld(ctx context.Context, id ID) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, readable := m.readerKey(&saved.verified.Commitment); !readable {
+	if _, party := m.readerKey(&saved.verified.Commitment); party == nil {
 		return nil, refusal{code.LostKey.Errorf("the reference has trade %v, which a former key of the member made. This profile lacks that key, "+
 			"so it cannot tell whether the trade is this order; put the key in its folder former, or ask the counterparty or the office", id)}
 	}

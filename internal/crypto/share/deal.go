@@ -77,7 +77,7 @@ func (d *Dealing) commit(scope Scope) (s *Split, pieces [][]byte, tree merkle.Tr
 		Epoch: scope.Epoch, Commitment: d.Commitment, T: d.T, K: d.K,
 		Ciphertext: d.Ciphertext, Digests: keyDigests(d.KeyShares, d.Blinds),
 	}
-	pieces, tree = leaves(scope.Size, s.Digests, d.Ciphertext)
+	pieces, tree = s.Leaves(scope.Size)
 	s.Commitment.Binding = s.Bind(tree.Root())
 	return s, pieces, tree
 }

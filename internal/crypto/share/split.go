@@ -63,7 +63,7 @@ func (s *Split) Expand(scope Scope) (pieces [][]byte, tree merkle.Tree, err erro
 	case m.Form == KeyedForm && !m.Names(&s.K):
 		return nil, nil, errWrongOrder
 	}
-	pieces, tree = leaves(n, s.Digests, s.Ciphertext)
+	pieces, tree = s.Leaves(n)
 	if s.Bind(tree.Root()) != m.Binding {
 		return nil, nil, code.BadShare.Errorf("the shares do not match their commitment")
 	}
@@ -79,9 +79,10 @@ func (s *Split) Bind(root digest.Hash) digest.Hash {
 	return digest.Sum(digest.KeyedBinding, s.T[:], s.K[:], root[:])
 }
 
-func leaves(n quorum.Size, digests []digest.Hash, ciphertext []byte) ([][]byte, merkle.Tree) {
-	pieces := erasure.Encode(n, ciphertext)
-	hashes := slices.Clone(digests)
+// Leaves returns the pieces and the tree of leaves of a split that has the right shape.
+func (s *Split) Leaves(n quorum.Size) ([][]byte, merkle.Tree) {
+	pieces := erasure.Encode(n, s.Ciphertext)
+	hashes := slices.Clone(s.Digests)
 	hashLeaves(hashes, pieces, func(seat int) int { return seat })
 	return pieces, merkle.New(hashes)
 }

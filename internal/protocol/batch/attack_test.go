@@ -96,7 +96,7 @@ func TestTradesWithoutTheirSecret(t *testing.T) {
 	up, down, one := w.cheat(func(*share.Dealing) {}), w.cheat(func(*share.Dealing) {}), group.ScalarOf(1)
 	up.Proof[0].Add(&up.Proof[0], &one)
 	down.Proof[0].Sub(&down.Proof[0], &one)
-	for name, splits := range map[string][]*share.Split{
+	cheats := map[string][]*share.Split{
 		"a victim's R": {w.withoutItsSecret()},
 		"no point":     {w.cheat(func(d *share.Dealing) { d.Commitment.R = group.Encoded{1} })},
 		"the identity": {w.cheat(func(d *share.Dealing) {
@@ -104,7 +104,13 @@ func TestTradesWithoutTheirSecret(t *testing.T) {
 			d.F.AtSeats(d.KeyShares)
 		})},
 		"errors that cancel": {up, down},
-	} {
+	}
+	for _, forgery := range sharetest.Forgeries {
+		if forgery.Failure == "schnorr" {
+			cheats[forgery.Name] = []*share.Split{w.cheat(func(d *share.Dealing) { forgery.Forge(w.World, d) })}
+		}
+	}
+	for name, splits := range cheats {
 		_, trades := w.trades(3, 10)
 		for _, s := range splits {
 			trades = slices.Insert(trades, 1, w.prepare(s))

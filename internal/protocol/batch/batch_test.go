@@ -122,11 +122,13 @@ func TestDeliveriesMadeTogetherAreThoseMadeAlone(t *testing.T) {
 	}
 }
 
-func TestSaveAndRebuild(t *testing.T) {
+func TestSaveAndRebuild(t *testing.T) { sharetest.InBothForms(t, saveAndRebuild) }
+
+func saveAndRebuild(t *testing.T, form share.Form) {
 	for _, n := range []quorum.Size{4, 5, 7, 13, 64} {
 		for _, count := range []int{1, 8, 19} {
 			t.Run(fmt.Sprintf("n=%d/trades=%d", n, count), func(t *testing.T) {
-				w := newWorld(t, n)
+				w := world{sharetest.NewIn(t, n, form), t}
 				drafts, trades := w.trades(count, 2048, 1, 2048, 5000, 257)
 				b, seats := w.build(trades), w.Seats(n.Threshold())
 
@@ -152,7 +154,7 @@ func TestSaveAndRebuild(t *testing.T) {
 				}
 				for i, d := range drafts {
 					c, r := m.At(i), share.Combine(seats, keyShares[i])
-					trade, err := w.Opener.BySecret(w.Scope, &c, &r, ciphertexts[i])
+					trade, err := w.Opener.ByKeyShares(w.Scope, &c, &r, ciphertexts[i])
 					if err != nil || !bytes.Equal(trade.Body, d.Body) || m.ID(i) != d.ID() {
 						t.Fatalf("trade %d: %v", i, err)
 					}
@@ -299,9 +301,14 @@ func TestLimits(t *testing.T) {
 
 // Without its cover a delivery has 600 bytes for a share. The cover may add one signature or
 // one column for each other seat, up to f columns, and the first trip one public part.
-func TestBytesPerShare(t *testing.T) {
+func TestBytesPerShare(t *testing.T) { sharetest.InBothForms(t, bytesPerShare) }
+
+func bytesPerShare(t *testing.T, form share.Form) {
 	const seat, count, signature, piece, commitment = 63, 64, 68, 104, 128
-	w := newWorld(t, 64)
+	w, orderPoint := world{sharetest.NewIn(t, 64, form), t}, 0
+	if form == share.KeyedForm {
+		orderPoint = 32
+	}
 	_, trade := w.trades(1, 2048)
 	one, b := w.build(trade), w.build(slices.Repeat(trade, count))
 	part := len(b.PublicPart(seat))
@@ -317,7 +324,7 @@ func TestBytesPerShare(t *testing.T) {
 		least, size := sent(one, signers), sent(b, signers)
 		each := (size - least) / (count - 1)
 		t.Logf("with %d absent, %d bytes for each trade and %d besides; in a batch of %d, %d a share with the first trip", absent, each, least-each, count, (size+part)/count)
-		cover, most := (63-absent)*signature, 390
+		cover, most := (63-absent)*signature, 390+orderPoint
 		if absent > 21 {
 			cover, most = 21*(8+count*piece), 600
 		}

@@ -3,13 +3,64 @@ package ledger_test
 import (
 	"testing"
 
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 )
 
-func TestANewLedgerIsFoundedAtVersionTwo(t *testing.T) {
-	if l := ledgertest.New(t, 4); l.Genesis.Founders().Version != 2 || l.State.Committee.Version != 2 {
-		t.Errorf("its first committee is of version %d", l.State.Committee.Version)
+func TestAGenesisFoundsTheVersionOfItsFormat(t *testing.T) {
+	for want, l := range map[uint32]*ledgertest.Ledger{1: ledgertest.AtFirstVersion(t, 4), 2: ledgertest.AtSecondVersion(t, 4), 4: ledgertest.New(t, 4)} {
+		if l.Genesis.Founders().Version != want || l.State.Committee.Version != want {
+			t.Errorf("the first committee is of version %d, not %d", l.State.Committee.Version, want)
+		}
+	}
+}
+
+func TestVersionFourTakesItsDecreeAndEveryOffer(t *testing.T) {
+	l := ledgertest.AtSecondVersion(t, 4)
+	step := func(what string, want uint32) {
+		t.Helper()
+		if got := l.State.Committee.Version; got != want {
+			t.Fatalf("%s: the version is %d, not %d", what, got, want)
+		}
+	}
+	l.Add(notes(l.Decree(ledger.Decree{Act: ledger.AllowVersion, Protocol: 4})))
+	l.HandoverWithout(3)
+	step("without one offer", 2)
+
+	l = ledgertest.AtSecondVersion(t, 4)
+	l.Handover()
+	step("with no decree", 2)
+	l.Add(notes(l.Decree(ledger.Decree{Act: ledger.AllowVersion, Protocol: 4})))
+	step("before a handover", 2)
+	l.Handover()
+	step("with every offer", 4)
+	l.Add(notes(l.Decree(ledger.Decree{Act: ledger.AllowVersion, Protocol: 2})))
+	l.Handover()
+	step("after a lower decree", 4)
+	if err := l.State.Handover.CheckUrge(wire.Marshal(&handover.Note{Body: new(handover.Urge)})); err != nil {
+		t.Errorf("version 4 includes urgent renewals, and yet: %v", err)
+	}
+}
+
+// No honest dealer acknowledges such a batch, so these certificates take more liars than the model allows.
+func TestAnEpochTakesOneFormAndKeepsTheReceiptsOfTheOther(t *testing.T) {
+	l := ledgertest.AtSecondVersion(t, 4)
+	old, keyed := l.Draft(), inSlot(t, l, "order-17", "42 kWh")
+	early := l.Add(offers(l.Offer(nil, keyed), l.Offer(nil, old)))
+	another := l.Draft()
+	l.Rise()
+	late := l.Add(offers(l.Offer(nil, another), l.Offer(nil, keyed)))
+	for b, d := range map[*ledger.Block]*share.Draft{early: old, late: keyed} {
+		if len(b.Body.Entries) != 1 {
+			t.Fatalf("block %d has %d entries", b.Header.Height, len(b.Body.Entries))
+		}
+		r, err := verifier(t, l).Receipt(receipt(l, b, 0, 0))
+		if err != nil || r.ID() != d.ID() || r.Commitment.Form != d.Form {
+			t.Errorf("the receipt of the %v form: %v", d.Form, err)
+		}
 	}
 }
 

@@ -44,11 +44,14 @@ func jobFor(t testing.TB, w *readtest.World, id share.ID, who *share.Keys) (*rea
 	if err != nil {
 		t.Fatal(err)
 	}
+	job := read.ForReceipt(receipt)
 	key, ok := who.ReaderKey(&receipt.Commitment)
-	if !ok {
+	if ok {
+		job.AsParty(who)
+	} else {
 		key, _ = who.GrantKey()
 	}
-	return read.ForReceipt(receipt), &key
+	return job, &key
 }
 
 func readOne(t *testing.T, w *readtest.World, r *read.Reader, id share.ID, who *share.Keys, road read.Road) read.Result {
@@ -412,6 +415,11 @@ func everyReader(t *testing.T, w *readtest.World, split *share.Split, lie readte
 }
 
 func TestCheatingAuthors(t *testing.T) {
+	t.Run("keyed", func(t *testing.T) { cheatingAuthors(t, readtest.New) })
+	t.Run("first", func(t *testing.T) { cheatingAuthors(t, readtest.AtSecondVersion) })
+}
+
+func cheatingAuthors(t *testing.T, newWorld func(testing.TB, quorum.Size) *readtest.World) {
 	malformed := func(t *testing.T) func(read.Result) {
 		return func(r read.Result) {
 			t.Helper()
@@ -422,7 +430,7 @@ func TestCheatingAuthors(t *testing.T) {
 	}
 
 	t.Run("junk", func(t *testing.T) {
-		w := readtest.New(t, 7)
+		w := newWorld(t, 7)
 		d := w.Splitter().Deal(w.Draft(100))
 		rand.Read(d.Ciphertext)
 		everyReader(t, w, w.Splitter().Seal(d), readtest.Medley, malformed(t))
@@ -430,13 +438,13 @@ func TestCheatingAuthors(t *testing.T) {
 
 	// Nobody could redo its split, so nobody could prove its body from its receipt.
 	t.Run("a polynomial of its own", func(t *testing.T) {
-		w := readtest.New(t, 7)
+		w := newWorld(t, 7)
 		everyReader(t, w, w.Splitter().Seal(dealt(w.Splitter().Deal(w.Draft(100)))), readtest.WrongShares, malformed(t))
 	})
 
 	// The dealers do not admit the counterparty, so nobody else may be shown a trade.
 	t.Run("a hidden debt", func(t *testing.T) {
-		w := readtest.New(t, 7)
+		w := newWorld(t, 7)
 		draft := w.Draft(100)
 		draft.Readers[1][0]++
 		draft.Sign(readtest.Author, w.Verifier.Ledger())
@@ -453,7 +461,7 @@ func TestCheatingAuthors(t *testing.T) {
 
 	// It saves junk, and has a liar hand out the pieces of a ciphertext that opens.
 	t.Run("two ciphertexts", func(t *testing.T) {
-		w := readtest.New(t, 7)
+		w := newWorld(t, 7)
 		draft := w.Draft(100)
 		other, d := w.Splitter().Shares(draft), w.Splitter().Deal(draft)
 		rand.Read(d.Ciphertext)
@@ -470,7 +478,7 @@ func TestCheatingAuthors(t *testing.T) {
 	// It encrypts under another point than r·X, and a liar steers the bare vault
 	// shares to that point.
 	t.Run("another key", func(t *testing.T) {
-		w := readtest.New(t, 4)
+		w := newWorld(t, 4)
 		draft, c := w.Draft(100), w.Verifier.Latest()
 		fake := group.HashToScalar(digest.Query)
 		sp, err := share.NewSplitter(w.Splitter().Scope(), sharetest.Public(fake), group.Encoded{}, c.DeliveryKeys())

@@ -196,11 +196,15 @@ func FuzzDisclosure(f *testing.F) {
 // challenge, so that the Schnorr equation holds without r. A lying gateway puts the
 // copy ahead of the victim's trade, in a batch that a quorum acknowledges.
 func TestACopiedRNamesNoNewReader(t *testing.T) {
-	w := readtest.New(t, 4)
+	copiedRNamesNoNewReader(t, readtest.New(t, 4))
+	copiedRNamesNoNewReader(t, readtest.AtSecondVersion(t, 4))
+}
+
+func copiedRNamesNoNewReader(t *testing.T, w *readtest.World) {
 	scope, victim := w.Splitter().Scope(), w.Splitter().Split(w.Draft(100))
 	p, thief := readtest.Stranger.GrantKey()
 	dealing := w.Splitter().Deal(w.Draft(100))
-	dealing.Commitment = victim.Commitment
+	dealing.Commitment.R = victim.Commitment.R
 	tag := digest.Sum(digest.ReaderTag, victim.Commitment.R[:], []byte{0}, thief[:])
 	dealing.Commitment.Readers[0] = share.Tag(tag[:])
 	copied, err := batch.Prepare(scope, w.Splitter().Seal(dealing))
@@ -211,6 +215,13 @@ func TestACopiedRNamesNoNewReader(t *testing.T) {
 	var simulated group.Point
 	simulated.Sub(simulated.BaseMul(&copied.Split.Proof[0]), r.Mul(new(share.Challenge(copied.Digest)), &r))
 	copied.Split.T = simulated.Encode()
+	if w.Form() == share.KeyedForm {
+		// T goes into e, so the thief cannot pick it last, and the batch gets no ack at all.
+		if b := w.Order(0, copied); len(b.Body.Entries[0].Certificate.Acks) != 0 {
+			t.Error("a dealer acknowledged the copy")
+		}
+		return
+	}
 	genuine, _ := batch.Prepare(scope, victim)
 
 	b := w.Order(0, copied, genuine)

@@ -57,22 +57,27 @@ func (r random) bytes(n int) []byte {
 
 // manifest has the right shape and nothing more, which is all that the store sees.
 func (r random) manifest(n quorum.Size, count int, class share.Class, birth func() uint32) *batch.Manifest {
-	form, roster := share.FirstForm, uint64(0)
-	if count%2 == 0 { // so that every test meets both forms
-		form, roster = share.KeyedForm, uint64(count)
-	}
+	size := share.FirstForm.CommitmentSize()
 	m := &batch.Manifest{
 		Header: batch.Header{
-			Form: form, Roster: roster,
 			Count:       count,
 			ColumnRoots: make([]digest.Hash, n),
 			Fingerprint: r.bytes(n.Threshold() * erasure.FingerprintSize),
 		},
-		Commitments: r.bytes(count * form.CommitmentSize()),
+		Commitments: r.bytes(count * size),
 	}
-	for c := range slices.Chunk(m.Commitments, form.CommitmentSize()) {
+	for c := range slices.Chunk(m.Commitments, size) {
 		binary.BigEndian.PutUint32(c, birth())
 		c[share.ClassOffset] = byte(class)
+	}
+	if count%2 == 0 { // so that every test meets both forms
+		var keyed []byte
+		for i := range count {
+			c := m.At(i)
+			c.Form, c.Serial = share.KeyedForm, share.Serial(c.R[:])
+			keyed = c.Append(keyed)
+		}
+		m.Form, m.Roster, m.Commitments = share.KeyedForm, uint64(count), keyed
 	}
 	return m
 }
