@@ -7,6 +7,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 )
 
 func TestBindsGoesByTheKeysThatATradeNames(t *testing.T) {
@@ -21,9 +23,10 @@ func TestBindsGoesByTheKeysThatATradeNames(t *testing.T) {
 		g.must(err)
 		_, err = m.Save(ctx, inTime)
 		g.must(err)
-		g.inFlight(func() { g.replaceKeysOf(replaced, profile) })
-		_, err = m.Save(ctx, late)
-		g.must(err)
+		g.replaceKeysOf(replaced, profile)
+		forced := new(share.Draft) // only a thief's own client saves it now
+		g.must(wire.Unmarshal(client.MarshalDraft(late), forced))
+		g.save(forced)
 
 		m, _ = g.start(profile)
 		to, err := m.Resolve(ctx, "bob")

@@ -79,7 +79,7 @@ func (s *site) backdates() vice {
 
 // Such a gateway need not save the trade at all, so a member that believed it would lose the trade.
 func TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade(t *testing.T) {
-	s := newSite(t, 4)
+	s := newGrid(t)
 	early, err := s.as(readtest.Author).Prepare(counterparty, body)
 	if err != nil {
 		t.Fatal(err)
@@ -150,6 +150,7 @@ func TestEachCommitteeIsFetchedOnce(t *testing.T) {
 	for range 5 {
 		s.Handover()
 	}
+	s.Trade(1, 100) // so that the tip is the sitting committee's
 	s.bad.stop()
 	m := s.connect(t, client.Options{Roster: s.rosterAged(0)}).Member(readtest.Author)
 	for _, d := range old {

@@ -16,7 +16,11 @@ import (
 
 func TestAReceiptProvesOnlyTheBodyThatSettlementGets(t *testing.T) {
 	t.Parallel()
-	s := newGrid(t)
+	t.Run("first form", func(t *testing.T) { provesOneBody(t, newEarlierGrid(t)) })
+	t.Run("keyed form", func(t *testing.T) { provesOneBody(t, newGrid(t)) })
+}
+
+func provesOneBody(t *testing.T, s *grid) {
 	ctx, m, splitter := within(t, ample), s.as(readtest.Counterparty), s.Splitter()
 
 	// The author has a second body under the first trade's secret, and encrypts another trade under a vault key of its own.
@@ -28,7 +32,7 @@ func TestAReceiptProvesOnlyTheBodyThatSettlementGets(t *testing.T) {
 	ownVault.Vault = append([]group.Encoded{counterparty.Read}, ownVault.Vault[1:]...)
 	ownSplitter, err := share.NewSplitter(splitter.Scope(), ownVault.Vault[0], ownVault.AuditKey(), ownVault.DeliveryKeys())
 	s.must(err)
-	hiddenSplit := ownSplitter.Split(hidden)
+	hiddenSplit := ownSplitter.Under(s.inForce.Number).Split(hidden)
 	_, err = s.Save(0, splitter.Split(honest), hiddenSplit)
 	s.must(err)
 	s.Handover()

@@ -127,7 +127,7 @@ func TestOneFaultInARepeatedSplitKeepsTheSecret(t *testing.T) {
 
 // Dealers cannot tell that a split is junk. It gets a receipt, and its ID can never be saved again.
 func TestAMiscomputedSplitIsNeverSent(t *testing.T) {
-	s := newSite(t, 4)
+	s := newGrid(t)
 	m := s.as(readtest.Author)
 	submit(t, m)
 	s.ledger.SpoilVaultTable()

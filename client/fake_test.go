@@ -106,8 +106,9 @@ type site struct {
 	ledger    *client.Ledger
 }
 
-func newSite(t testing.TB, n quorum.Size) *site {
-	w := readtest.New(t, n)
+func newSite(t testing.TB, n quorum.Size) *site { return siteOn(t, readtest.New(t, n)) }
+
+func siteOn(t testing.TB, w *readtest.World) *site {
 	s := &site{World: w, bad: newFake(t, w, "bad"), good: newFake(t, w, "good")}
 	s.ledger = s.connect(t, client.Options{})
 	return s

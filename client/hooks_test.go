@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // SlowTables makes every split wait for the Ledger's tables, as a busy processor would. The Ledger
@@ -69,3 +70,6 @@ func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()
 
 // Tokens returns the balance of the Ledger's budget.
 func (l *Ledger) Tokens() float64 { return l.budget.balance(time.Now()) }
+
+// SkipFirstProof has the Ledger save as if it had a header that names no roster.
+func (l *Ledger) SkipFirstProof() { l.newest.note(new(ledger.Header)) }

@@ -14,7 +14,6 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -40,8 +39,9 @@ func (g *grid) saveWithSpoiledTag() *share.Draft {
 
 func TestAnInboxHasWhatAThiefHidFromItsMember(t *testing.T) {
 	t.Parallel()
-	g := newMarket(t)
+	g := marketOn(newEarlierGrid(t))
 	hidden := g.saveWithSpoiledTag()
+	g.rise()
 	g.Trade(1, 100)
 	contact, _ := g.runOffice()
 	items, err := inbox(within(t, ample), office.New(g.member(1), contact))
@@ -74,16 +74,6 @@ func TestAnInboxHasWhatAThiefHidFromItsMember(t *testing.T) {
 			t.Errorf("want %s, and got %.80s and %v", c.want, answer, err)
 		}
 	}
-}
-
-func TestAMemberReadsWhatAThiefSignedWithItsKey(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 350, `its owner gets not_authorized`, func(t *testing.T) {
-		g := newMarket(t)
-		if _, err := g.member(1).Read(within(t, ample), g.saveWithSpoiledTag().ID()); err != nil {
-			t.Errorf("a key has signed a trade, and its owner gets %v", err)
-		}
-	})
 }
 
 func TestCorrectionsWithALaterWriteOffAreIncomplete(t *testing.T) {

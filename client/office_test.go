@@ -36,8 +36,9 @@ import (
 // The seeds of readtest.Settlement and readtest.Stranger.
 const settlementSeed, eveSeed = 3, 5
 
-func newMarket(t *testing.T) *grid {
-	g := newGrid(t)
+func newMarket(t *testing.T) *grid { return marketOn(newGrid(t)) }
+
+func marketOn(g *grid) *grid {
 	g.replaceKeys(deal.Office, settlementSeed)
 	g.replaceKeys("eve", eveSeed)
 	return g

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -27,6 +28,32 @@ type Order struct {
 	// Check, unless it is nil, runs before a trade is sent, and may refuse it, as for a deadline that has
 	// passed. Its error is returned only once the key is proven to have no trade.
 	Check func(ctx context.Context) error
+}
+
+func (o *Order) checkFields() error {
+	switch {
+	case o.Body == nil:
+		return code.Malformed.Errorf("the order has no Body")
+	case o.To == "" && o.Address == Address{}:
+		return code.Malformed.Errorf("the order names no counterparty")
+	case o.To != "" && o.Address != Address{}:
+		return code.Malformed.Errorf("the order names its counterparty both by name and by address; give one")
+	}
+	return nil
+}
+
+// steadyBody calls Body twice, and refuses one that varies: the order's own repeat would be taken for another order.
+func (o *Order) steadyBody(from, to Address) ([]byte, error) {
+	first, err := o.Body(from, to)
+	if err != nil {
+		return nil, err
+	}
+	first = bytes.Clone(first) // Body may fill one buffer
+	second, err := o.Body(from, to)
+	if err == nil && !bytes.Equal(first, second) {
+		err = code.Malformed.Errorf("the order's Body gives other bytes each time, so a repeat could not be recognised; make times and random values once, outside it")
+	}
+	return first, err
 }
 
 // finalCodes are those of the errors that a repeat cannot change.

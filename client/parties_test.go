@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/attest"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -28,8 +29,20 @@ type grid struct {
 	first, inForce *client.Roster
 }
 
-func newGrid(t *testing.T) *grid {
-	g := &grid{site: newSite(t, 4), t: t}
+func newGrid(t *testing.T) *grid { return gridOn(t, newSite(t, 4)) }
+
+// newEarlierGrid returns one whose trades have the first form, until it rises.
+func newEarlierGrid(t *testing.T) *grid { return gridOn(t, siteOn(t, readtest.AtSecondVersion(t, 4))) }
+
+// rise begins version 4.
+func (g *grid) rise() {
+	g.Protocol = committee.KeyedVersion
+	g.Handover()
+}
+
+// gridOn orders the first roster on a site.
+func gridOn(t *testing.T, s *site) *grid {
+	g := &grid{site: s, t: t}
 	g.first = &client.Roster{
 		Ledger: g.Genesis.ID(), Number: 1, Gateways: []client.Gateway{g.bad.Gateway, g.good.Gateway},
 		Cards: []client.Card{{Name: "ann", Address: readtest.Author.Address()}, {Name: "bob", Address: counterparty}},
@@ -171,7 +184,7 @@ func TestANameResolvesToTheKeysInForce(t *testing.T) {
 	resolves(forgetful, addressOf(newBob))
 }
 
-func TestATradeThatBindsNobodyIsReported(t *testing.T) {
+func TestATradeWhosePartyIsRetiredInFlightIsNotSaved(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]byte{"ann": newAnn, "bob": newBob} {
 		g := newGrid(t)
@@ -193,18 +206,31 @@ func TestATradeThatBindsNobodyIsReported(t *testing.T) {
 			}))
 		}
 		both.Go(func() {
-			if r, err := other.Submit(ctx, counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+			if r, err := other.Submit(ctx, counterparty, body); r != nil || !errors.Is(err, client.ErrUnknownMember) {
 				t.Errorf("after %s's keys were retired, Submit gives %v", name, err)
 			}
 		})
 		for range 2 {
-			if r, err := o.Submit(ctx, "order", counterparty, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+			if r, err := o.Submit(ctx, "order", counterparty, body); r != nil || !errors.Is(err, client.ErrUnknownMember) {
 				t.Errorf("after %s's keys were retired, the outbox gives %v", name, err)
 			}
 		}
 		both.Wait()
 		if r, err := m.Submit(ctx, counterparty, body); r != nil || !errors.Is(err, client.ErrUnknownMember) {
 			t.Errorf("a member that knows of %s's new keys sent a trade with the old ones: %v", name, err)
+		}
+		if g.end() > 0 {
+			t.Errorf("a trade was saved with %s's old keys", name)
+		}
+	}
+}
+
+func TestATradeThatBindsNobodyIsReported(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	for keys, to := range map[*client.Keys]client.Address{readtest.Author: addressOf(99), readtest.Stranger: counterparty} {
+		if r, err := g.as(keys).Submit(within(t, ample), to, body); r == nil || !errors.Is(err, client.ErrUnknownMember) {
+			t.Errorf("a trade with a party that was never admitted gives %v", err)
 		}
 	}
 }

@@ -74,18 +74,6 @@ func (l *Ledger) slot(keys *Keys, k orderKey) share.Slot {
 	return keys.Slot(l.verifier.Ledger(), k.birth(), k.text)
 }
 
-func (o *Order) checkFields() error {
-	switch {
-	case o.Body == nil:
-		return code.Malformed.Errorf("the order has no Body")
-	case o.To == "" && o.Address == Address{}:
-		return code.Malformed.Errorf("the order names no counterparty")
-	case o.To != "" && o.Address != Address{}:
-		return code.Malformed.Errorf("the order names its counterparty both by name and by address; give one")
-	}
-	return nil
-}
-
 // An intent is what a placement does with an empty slot.
 type intent int
 
@@ -323,7 +311,7 @@ func (p *placement) draft(ctx context.Context, b basis) (*share.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := p.order.Body(m.Address(), to)
+	body, err := p.order.steadyBody(m.Address(), to)
 	if err == nil {
 		err = sale.CheckBody(body, m.Address().Sign, to.Sign)
 	}
@@ -363,7 +351,7 @@ func (p *placement) answerSlot(ctx context.Context, saved *Receipt, card Card) (
 	sent := slices.IndexFunc(p.drafts, func(d *share.Draft) bool { return d.R == c.R })
 	switch {
 	case sent >= 0:
-		f.trade = tradeOfDraft(p.drafts[sent], saved)
+		f.trade, f.isOrder = tradeOfDraft(p.drafts[sent], saved), true
 	case !m.keysOf(card.Sign).Authored(c):
 		f.unread = errForeign
 	default:

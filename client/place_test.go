@@ -21,7 +21,6 @@ import (
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -439,8 +438,7 @@ func TestAnEarlierLedgerIsOnlyRead(t *testing.T) {
 		saves(late, client.ErrOldLedger)
 
 		g.replaceKeys("carl", 30)
-		g.Protocol = committee.KeyedVersion
-		g.Handover()
+		g.rise()
 		g.replaceKeys("dora", 31)
 		saves(inTime, "")
 		saves(late, client.ErrExpiredDraft)

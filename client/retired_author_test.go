@@ -9,11 +9,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
-// retiredInFlight has ann submit a trade, while a change is made from which on the gateways refuse her some procedures.
-func retiredInFlight(t *testing.T, replaced string, want client.Code, refused ...string) {
+// retiredInFlight has ann submit a trade while a member's key is replaced, just before or just after
+// the trade's block. From then on the gateways refuse her some procedures.
+func retiredInFlight(t *testing.T, replaced string, saved bool, want client.Code, refused ...string) {
 	g := newGrid(t)
 	m, _ := g.start(g.install(1))
 	var retired atomic.Bool
@@ -21,35 +21,44 @@ func retiredInFlight(t *testing.T, replaced string, want client.Code, refused ..
 		g.replaceKeys(replaced, newAnn)
 		retired.Store(true)
 	})
-	g.setBoth(vice{gate: func(_ context.Context, procedure string) error {
-		if procedure == submits {
+	g.setBoth(vice{
+		gate: func(_ context.Context, procedure string) error {
+			if procedure == submits && !saved {
+				retire()
+			}
+			if retired.Load() && slices.Contains(refused, procedure) {
+				return client.ErrUnknownMember
+			}
+			return nil
+		},
+		receipt: func(honest []byte) ([]byte, error) {
 			retire()
-		}
-		if retired.Load() && slices.Contains(refused, procedure) {
-			return client.ErrUnknownMember
-		}
-		return nil
-	}})
+			return honest, nil
+		},
+	})
 	ctx := within(t, ample)
-	if receipt, err := m.Submit(ctx, counterparty, body); receipt == nil || client.CodeOf(err) != want || ctx.Err() != nil {
-		t.Errorf("the verdict is %s, in place of %s; it has a receipt: %v, and came in time: %v", client.CodeOf(err), want, receipt != nil, ctx.Err() == nil)
+	receipt, err := m.Submit(ctx, counterparty, body)
+	if (receipt != nil) != saved || (g.end() > 0) != saved || client.CodeOf(err) != want || ctx.Err() != nil {
+		t.Errorf("the verdict is %q, in place of %q; it has a receipt: %v, and came in time: %v", client.CodeOf(err), want, receipt != nil, ctx.Err() == nil)
 	}
 }
 
-func TestAnAuthorThatIsRetiredInFlightGetsItsVerdict(t *testing.T) {
+const tipCalls, rosterCalls = api.GatewayServiceTipProcedure, api.GatewayServiceRosterProcedure
+
+func TestAnAuthorThatIsRetiredInFlightSavesNothing(t *testing.T) {
 	t.Parallel()
-	retiredInFlight(t, "ann", client.ErrUnknownMember, api.GatewayServiceTipProcedure)
+	retiredInFlight(t, "ann", false, client.ErrUnknownMember, tipCalls)
+	retiredInFlight(t, "ann", false, client.ErrUnknownMember, tipCalls, rosterCalls, submits)
 }
 
+// A trade counts only under the roster that its author has, so its verdict needs no other.
 func TestARetiredAuthorThatIsRefusedTheRosterGetsItsVerdict(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 318, `the verdict is stale_roster, .* receipt: true, and came in time: true`, func(t *testing.T) {
-		retiredInFlight(t, "ann", client.ErrUnknownMember, api.GatewayServiceTipProcedure, api.GatewayServiceRosterProcedure)
-	})
+	retiredInFlight(t, "ann", true, "", tipCalls, rosterCalls)
 }
 
-// These refusals are the same, as if a later roster had retired ann. But her trade binds.
+// These refusals are the same, as if the new roster had retired ann. But her trade can still be saved.
 func TestRefusalsAloneCallNoTradeVoid(t *testing.T) {
 	t.Parallel()
-	retiredInFlight(t, "carl", client.ErrStaleRoster, api.GatewayServiceTipProcedure, api.GatewayServiceRosterProcedure)
+	retiredInFlight(t, "carl", false, client.ErrStaleRoster, tipCalls, rosterCalls)
 }

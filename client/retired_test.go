@@ -13,7 +13,6 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -39,7 +38,6 @@ func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
 	kept, err := running.Ledger().UnmarshalDraft(client.MarshalDraft(late))
 	g.must(err)
 	g.replaceKeys("bob", newBob)
-	time.Sleep(time.Second) // for which the last receipt vouches for the roster
 
 	for way, save := range map[string]func(*client.Member, *client.Outbox) (*client.Receipt, error){
 		"a running member": func(*client.Member, *client.Outbox) (*client.Receipt, error) { return running.Save(ctx, late) },
@@ -73,13 +71,35 @@ func TestAnAuthorThatIsNotAdmittedEncryptsNothingToARetiredKey(t *testing.T) {
 
 func TestALedgerWithNoRosterEncryptsNothingToARetiredKey(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 317, `sent to a retired key`, func(t *testing.T) {
-		g := newGrid(t)
-		g.replaceKeys("bob", newBob)
-		if g.as(readtest.Author).Submit(within(t, ample), counterparty, body); g.calls(submits) > 0 {
-			t.Error("the trade was sent to a retired key")
+	g := newGrid(t)
+	g.replaceKeys("bob", newBob)
+	if g.as(readtest.Author).Submit(within(t, ample), counterparty, body); g.calls(submits) > 0 {
+		t.Error("the trade was sent to a retired key")
+	}
+}
+
+func TestASplitForARetiredKeyIsNeverSaved(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m := g.as(readtest.Author)
+	saves := func(to client.Address, want client.Code) {
+		t.Helper()
+		d, err := m.Prepare(to, body)
+		g.must(err)
+		sp, err := m.Splitter(ctx)
+		g.must(err)
+		if _, err := m.SaveSplit(ctx, sp.Split(d)); client.CodeOf(err) != want {
+			t.Errorf("the split gives %v, in place of %q", err, want)
 		}
-	})
+	}
+	saves(counterparty, "")
+	g.replaceKeys("bob", newBob)
+	saves(counterparty, client.ErrStaleRoster) // by the old header
+	saves(counterparty, client.ErrStaleRoster) // by the new one
+	saves(addressOf(newBob), "")
+	if g.end() != 2 {
+		t.Errorf("%d trades are saved", g.end())
+	}
 }
 
 func TestSavingADraftMakesNoOtherCallOnceTheRosterIsKnown(t *testing.T) {
@@ -143,25 +163,23 @@ func TestASaveThatWaitsOutAnOutageSendsNothingToARetiredKey(t *testing.T) {
 // The first copy is lost on its way, and nothing tells the call so until its attempt has timed out.
 func TestASaveThatWaitsOutASilenceSendsNothingToARetiredKey(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 560, `saved for a retired key`, func(t *testing.T) {
-		bubble.Test(t, func(t *testing.T) {
-			g, p := newSimulatedGrid(t)
-			p.expect(arrives, nil)
-			var sent atomic.Bool
-			p.set(vice{gate: func(ctx context.Context, procedure string) error {
-				if procedure == submits && !sent.Swap(true) {
-					g.replaceKeys("bob", newBob)
-					<-ctx.Done()
-				}
-				return ctx.Err()
-			}})
-			receipt, err := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author).Submit(t.Context(), counterparty, body)
-			if receipt != nil {
-				t.Error("the trade was saved for a retired key")
-			} else if !errors.Is(err, client.ErrUnknownMember) {
-				t.Errorf("the trade gives %v", err)
+	bubble.Test(t, func(t *testing.T) {
+		g, p := newSimulatedGrid(t)
+		p.expect(arrives, nil)
+		var sent atomic.Bool
+		p.set(vice{gate: func(ctx context.Context, procedure string) error {
+			if procedure == submits && !sent.Swap(true) {
+				g.replaceKeys("bob", newBob)
+				<-ctx.Done()
 			}
-		})
+			return ctx.Err()
+		}})
+		receipt, err := g.connect(t, client.Options{Roster: g.first, Dial: p.dial}).Member(readtest.Author).Submit(t.Context(), counterparty, body)
+		if receipt != nil {
+			t.Error("the trade was saved for a retired key")
+		} else if !errors.Is(err, client.ErrUnknownMember) {
+			t.Errorf("the trade gives %v", err)
+		}
 	})
 }
 

@@ -96,6 +96,7 @@ type finding struct {
 	trade   *Trade  // nil if it cannot be read
 	unread  error   // why not: ErrMalformedTrade, ErrWrittenOff or errForeign
 	parties Parties // of the trade, if it was read
+	isOrder bool    // this call made the trade from the order
 }
 
 // errForeign stands for a trade in a card's slot that the card did not make. Only a thief of its seed can put one there.
@@ -116,6 +117,8 @@ func judgeOrder(f finding, o *Order, counterparty string) (verdict, failure erro
 		return errEnded(f.id, f.unread), nil
 	case f.parties.Refusal != "":
 		return errEnded(f.id, f.parties.Refusal), nil
+	case f.isOrder:
+		return nil, nil
 	case f.parties.To != counterparty:
 		return code.Replayed.Errorf("the key already has trade %v, which binds, with %s; read it, and give another order a new key", f.id, f.parties.To), nil
 	}

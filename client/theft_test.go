@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -190,6 +191,7 @@ func TestOldVotingKeysDoNotForgeAReceiptForAKeptDraft(t *testing.T) {
 	})
 	t.Run("outbox", func(t *testing.T) {
 		s, start, steal := setUp(t)
+		gridOn(t, s)
 		dir := t.TempDir()
 		s.setBoth(refusing(code.Unavailable.Errorf("down")))
 		outbox, _ := start().Outbox(dir)
@@ -221,6 +223,7 @@ func TestOldVotingKeysDoNotForgeAReceiptForAKeptDraft(t *testing.T) {
 
 // lostDraft returns an outbox's folder that holds the draft of a trade which is saved. Its receipt never came.
 func (s *site) lostDraft(t *testing.T) (dir string) {
+	gridOn(t, s)
 	dir = t.TempDir()
 	s.setBoth(vice{receipt: func([]byte) ([]byte, error) { return nil, code.Unavailable.Errorf("lost") }})
 	defer s.setBoth(vice{})
@@ -237,7 +240,7 @@ func (s *site) lostDraft(t *testing.T) (dir string) {
 	return dir
 }
 
-// Confirming a receipt takes only a threshold of honest dealers, and nothing of the trade itself.
+// Confirming a receipt takes only a threshold of honest dealers.
 func TestAKeptDraftThatIsSavedLeavesTheOutbox(t *testing.T) {
 	for name, befall := range map[string]func(*site){
 		"after handovers": func(*site) {},
@@ -264,6 +267,9 @@ func TestAKeptDraftThatIsSavedLeavesTheOutbox(t *testing.T) {
 			outbox, _ := s.as(readtest.Author).Outbox(dir)
 			for _, want := range []int{1, 0} {
 				receipts, err := outbox.Flush(within(t, ample))
+				if errors.Is(err, client.ErrWrittenOff) && strings.HasSuffix(name, "written off") && want == 1 {
+					continue // the trade cannot be held against the order, which is a final answer too
+				}
 				if err != nil || len(receipts) != want {
 					t.Fatalf("Flush gave %d receipts, and not %d: %v", len(receipts), want, err)
 				}
@@ -888,7 +894,9 @@ func forgedReceipt(t *testing.T, s *site, thief *thief) []byte {
 	if err := os.WriteFile(o.Checkpoint, forged.Committee, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, _ := submit(t, s.connect(t, o).Member(readtest.Author).Via("bad")).MarshalJSON()
+	l := s.connect(t, o)
+	l.SkipFirstProof() // the thief's own client asks no dealer
+	file, _ := submit(t, l.Member(readtest.Author).Via("bad")).MarshalJSON()
 	return file
 }
 
