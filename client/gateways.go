@@ -135,10 +135,9 @@ func (l *Ledger) gatewayFor(entry Gateway) *gateway {
 		return l.gateways[i]
 	}
 	audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
-	return &gateway{
-		Gateway: entry, rank: random.Shared.Uint64(),
-		api: api.NewClientOver(l.options.Dial, audience, entry.Address), rereads: make(chan struct{}, maxRereads),
-	}
+	caller := api.NewClientOver(l.options.Dial, audience, entry.Address)
+	caller.OnCall = l.options.OnCall
+	return &gateway{Gateway: entry, rank: random.Shared.Uint64(), api: caller, rereads: make(chan struct{}, maxRereads)}
 }
 
 // A rosterWatch is the work by which a Ledger learns of a new roster while no call needs one.

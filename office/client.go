@@ -43,6 +43,8 @@ type Client struct {
 	Wait time.Duration
 	// OnGap, unless nil, is told of any gap, before an inbox yields its first trade.
 	OnGap func(Gap)
+	// Dial, unless nil, opens each connection in place of TCP, for instance through a proxy. The office's key is still checked.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	member  *client.Member
 	contact Contact
@@ -93,7 +95,15 @@ func (c watchedConn) Read(p []byte) (int, error) {
 
 func (c *Client) dial(ctx context.Context, address string) (net.Conn, error) {
 	silence := max(c.Wait, 3*officeapi.Heartbeat)
-	conn, err := (&net.Dialer{Timeout: silence}).DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	open := c.Dial
+	if open == nil {
+		open = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	conn, err := open(ctx, address)
 	if err != nil {
 		return nil, err
 	}

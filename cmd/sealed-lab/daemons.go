@@ -25,6 +25,14 @@ func (c *gatewayCommand) Run(ctx context.Context, root *commands) error {
 	return puppet.RunGateway(tether(ctx, root.Parent), c.Config, os.Stderr)
 }
 
+type officeCommand struct {
+	Config string `required:""`
+}
+
+func (c *officeCommand) Run(ctx context.Context, root *commands) error {
+	return puppet.RunOffice(tether(ctx, root.Parent), c.Config, os.Stderr)
+}
+
 // tether returns a context that ends with the parent process, if one is given,
 // so that a run that is killed leaves nothing behind to spoil the next.
 func tether(ctx context.Context, parent int) context.Context {

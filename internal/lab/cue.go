@@ -54,7 +54,7 @@ func (e *Experiment) LoadOnCue(ctx context.Context, p Part, in io.Reader, out io
 // loadWith applies the whole load and the faults, and measures every process. If
 // commands send the trades, this process follows settlement. Its own record is the first.
 func (e *Experiment) loadWith(ctx context.Context, commands []*exec.Cmd) ([]*Record, error) {
-	own := Part{Number: len(commands), Of: max(1, len(commands)), Settles: true, Watches: e.Cluster.Processes, Strikes: e.Cluster.Processes}
+	own := Part{Number: len(commands), Of: max(1, len(commands)), Settles: true, Watches: e.Cluster.All(), Strikes: e.Cluster.All()}
 	if len(commands) == 0 {
 		record, err := e.Load(ctx, own)
 		return []*Record{record}, err

@@ -50,6 +50,9 @@ func (e *Experiment) Fits(parts int) error {
 		return code.BadConfig.Errorf("the workload has %d controllers, but the cluster only %d members; lay it out for this workload",
 			e.Workload.Controllers, e.Cluster.Members)
 	}
+	if err := e.fitsSites(); err != nil {
+		return err
+	}
 	if !e.RealClients {
 		return nil
 	}

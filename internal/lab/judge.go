@@ -40,6 +40,9 @@ func (e *Experiment) TapEvery() int {
 // Tap has the processes collect evidence from their next start on.
 func Tap(c *devnet.Cluster, processes []devnet.Process, every int) (err error) {
 	for _, p := range processes {
+		if p.IsOffice() {
+			continue // it holds a grant, and so may know every trade
+		}
 		err = errors.Join(err, tap.Arm(c.ConfigPath(p), tap.Config{
 			Dir: tapDir(c, p), Data: dataDir(c, p), KeyFile: c.KeyPath(p), FoundingKey: c.FoundingKeyPath(p), Ledger: c.Genesis.ID(), Every: every,
 		}))
@@ -156,10 +159,38 @@ func (e *Experiment) readAgain(ctx context.Context, r check.Readers, h *history.
 	defer r.Ledger.Close()
 	r.Reread(ctx, h, order, f)
 	r.Absences(ctx, order, f)
+	if e.Workload.Hearing {
+		e.askOffices(ctx, r, h, order, f)
+	}
 	if len(h.Faults) > 0 && !e.SettleOnce {
 		r.Resettle(ctx, h, order, f)
 	}
 	return nil
+}
+
+// askOffices checks those offices that the faults have left running.
+func (e *Experiment) askOffices(ctx context.Context, r check.Readers, h *history.History, order *check.Order, f *check.Findings) {
+	if r.NoQuorum {
+		f.Skip("P45 to P47, by the offices' answers and tables: too few sound dealers are left to prove the ledger's end")
+		return
+	}
+	var offices []check.Office
+	for _, p := range e.Cluster.Offices() {
+		if !h.Sound(p.Name) {
+			f.Skip("P45 to P47, by the answers and tables of %s: it never recovered", p.Name)
+			continue
+		}
+		o := check.Office{Name: p.Name, Address: p.Address}
+		if e.Cluster.Running(p) {
+			o.Database = e.Cluster.DatabasePath(p)
+		}
+		offices = append(offices, o)
+	}
+	asking := check.Offices{Readers: r}
+	for i := range r.Members {
+		asking.Names = append(asking.Names, devnet.MemberName(i))
+	}
+	asking.Check(ctx, offices, h, order, f)
 }
 
 func lostDisk(h *history.History, name string) (times []time.Time) {

@@ -3,6 +3,9 @@
 // A cut is silent, as a real one is: bytes wait in a bounded buffer, dials time
 // out, and not even a close gets through. So what is tested is how the links
 // themselves notice a dead peer and find it again.
+//
+// A connection may also be long: each end then holds back what it sends for the
+// same time. Only the dialler knows whom it calls, so it tells the other end.
 package cable
 
 import (
@@ -26,6 +29,10 @@ type Conditions struct {
 
 // A Panel is where all of a process's connections pass.
 type Panel struct {
+	// Distance, if it is set before the first dial, returns the time that bytes take one way between
+	// this process and an address. A Panel must listen at each address for which that is not zero.
+	Distance func(address string) time.Duration
+
 	now atomic.Pointer[period]
 
 	Blocked atomic.Uint64 // dials, reads and writes that met a cut
@@ -64,11 +71,17 @@ func (p *Panel) Dial(ctx context.Context, address string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	c, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	var distance time.Duration
+	if p.Distance != nil {
+		distance = p.Distance(address)
+	}
+	inner, err := dialFar(ctx, address, distance)
 	if err != nil {
 		return nil, err
 	}
-	return newConn(p, c, address), nil
+	c := newConn(p, inner, address)
+	c.distance.Store(int64(distance))
+	return c, nil
 }
 
 // Listen listens by TCP.

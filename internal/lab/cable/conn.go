@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,12 +13,15 @@ import (
 const window = 4 << 20
 
 // A conn writes straight through until it is cut or slowed, and again once its
-// line has drained.
+// line has drained. A long one never does.
 type conn struct {
 	net.Conn
 	panel   *Panel
 	address string
 	closed  chan struct{}
+
+	distance atomic.Int64 // the nanoseconds that its bytes take, apart from any fault
+	unread   bool         // it was accepted, and has given no byte yet; only Read uses this
 
 	mu      sync.Mutex
 	room    sync.Cond
@@ -33,13 +37,17 @@ type packet struct {
 }
 
 func newConn(p *Panel, inner net.Conn, address string) *conn {
-	c := &conn{Conn: inner, panel: p, address: address, closed: make(chan struct{})}
+	c := &conn{Conn: inner, panel: p, address: address, closed: make(chan struct{}), unread: address == ""}
 	c.room.L = &c.mu
 	return c
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	read := c.Conn.Read
+	if c.unread && len(p) > 0 {
+		read = c.readFirst
+	}
+	n, err := read(p)
 	if !c.panel.await(c.address, c.closed) {
 		return 0, net.ErrClosed
 	}
@@ -88,7 +96,7 @@ func (c *conn) Close() error {
 
 func (c *conn) clear() bool {
 	now := c.panel.now.Load()
-	return len(c.line) == 0 && now.Delay == 0 && !now.cuts(c.address)
+	return len(c.line) == 0 && now.Delay == 0 && c.distance.Load() == 0 && !now.cuts(c.address)
 }
 
 func (c *conn) enqueue(data []byte) {
@@ -96,6 +104,7 @@ func (c *conn) enqueue(data []byte) {
 	if delay > 0 {
 		c.panel.Delayed.Add(1)
 	}
+	delay += time.Duration(c.distance.Load())
 	c.waiting += len(data)
 	if c.line = append(c.line, packet{data, time.Now().Add(delay)}); len(c.line) == 1 {
 		go c.pump(c.line[0])

@@ -41,15 +41,7 @@ type run struct {
 // History checks what the clients got. With settlement, one of them must have
 // rebuilt every saved trade.
 func History(h *history.History, order *Order, settlement bool, f *Findings) {
-	r := run{h, f, order, make(map[uint64]*history.Trade, len(h.Trades)), make(map[history.ID]*history.Trade, len(h.Trades)),
-		make(map[history.ID][]*history.BadTrade)}
-	for i := range h.Trades {
-		t := &h.Trades[i]
-		r.byIndex[t.Index], r.byID[t.ID] = t, t
-	}
-	for i := range h.Bad {
-		r.cheats[h.Bad[i].ID] = append(r.cheats[h.Bad[i].ID], &h.Bad[i])
-	}
+	r := newRun(h, order, f)
 	r.positions()
 	r.realTime()
 	r.cheated()
@@ -59,15 +51,30 @@ func History(h *history.History, order *Order, settlement bool, f *Findings) {
 	if settlement {
 		r.settlement()
 	}
+	if len(h.Watches) > 0 {
+		r.hearing()
+	}
+}
+
+func newRun(h *history.History, order *Order, f *Findings) run {
+	r := run{h, f, order, make(map[uint64]*history.Trade, len(h.Trades)), make(map[history.ID]*history.Trade, len(h.Trades)),
+		make(map[history.ID][]*history.BadTrade)}
+	for i := range h.Trades {
+		t := &h.Trades[i]
+		r.byIndex[t.Index], r.byID[t.ID] = t, t
+	}
+	for i := range h.Endings {
+		r.byID[h.Endings[i].ID] = &h.Endings[i]
+	}
+	for i := range h.Bad {
+		r.cheats[h.Bad[i].ID] = append(r.cheats[h.Bad[i].ID], &h.Bad[i])
+	}
+	return r
 }
 
 // holds reports whether the ledger has id at position.
 func (o *Order) holds(position uint64, id history.ID) bool {
 	return position >= 1 && position <= uint64(len(o.IDs)) && o.IDs[position-1] == id
-}
-
-func (r run) sent(t *history.Trade) history.Content {
-	return history.Content{From: t.From, To: t.To, Body: history.SumOf(r.Bodies.Body(t.Index, int(t.Bytes)))}
 }
 
 func (r run) positions() {
@@ -93,7 +100,7 @@ func (r run) positions() {
 			r.Add(outsideLost, "%x", id)
 		}
 	}
-	for _, submissions := range [][]history.Trade{r.Trades, r.Resends} {
+	for _, submissions := range [][]history.Trade{r.Trades, r.Resends, r.Endings} {
 		for _, t := range submissions {
 			if t.Outcome == history.OK && !r.order.holds(t.Position, t.ID) {
 				r.Add(misplaced, "%x, at %d", t.ID, t.Position)
@@ -181,7 +188,7 @@ func (r run) reads() {
 		switch authorized := read.Reader == t.From || read.Reader == t.To; {
 		case read.Outcome == history.OK && !authorized:
 			r.Add(leakedRead, "%x, by controller %d", t.ID, read.Reader)
-		case read.Outcome == history.OK && read.Got != r.sent(t):
+		case read.Outcome == history.OK && read.Got != r.Sent(t):
 			r.Add(wrongRead, "%x", t.ID)
 		case failure.Code == code.UnknownID:
 			r.Add(denied, "%x, for a read", t.ID)
@@ -219,7 +226,7 @@ func (r run) settlement() {
 			r.Add(wrongSettled, "position %d came after %d", s.Position, last)
 		case !r.order.holds(s.Position, s.ID):
 			r.Add(wrongSettled, "%x is not at %d", s.ID, s.Position)
-		case t != nil && (s.Outcome != history.OK || s.Got != r.sent(t)):
+		case t != nil && (s.Outcome != history.OK || s.Got != r.Sent(t)):
 			r.Add(wrongSettled, "%x is not as it was sent", s.ID)
 		case t == nil && !r.asCheated(&s):
 			r.Add(wrongSettled, "%x is not as its cheater sent it", s.ID)
@@ -244,6 +251,6 @@ func (r run) asCheated(s *history.Settled) bool {
 	case t.Junk:
 		return r.Failure(s.Outcome).Code == code.MalformedTrade
 	default:
-		return s.Outcome == history.OK && s.Got == r.sent(&t.Trade)
+		return s.Outcome == history.OK && s.Got == r.Sent(&t.Trade)
 	}
 }

@@ -42,7 +42,7 @@ type Readers struct {
 
 func (r *Readers) wrong(h *history.History, t *history.Trade, got *client.Trade) bool {
 	return got.Malformed || got.Author != r.Members[t.From].Address().Sign || got.To != r.Members[t.To].Address() ||
-		history.SumOf(got.Body) != history.SumOf(h.Bodies.Body(t.Index, int(t.Bytes)))
+		history.SumOf(got.Body) != h.Sent(t).Body
 }
 
 func honestByID(h *history.History) map[history.ID]*history.Trade {

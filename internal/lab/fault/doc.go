@@ -25,7 +25,7 @@
 //     then its writer waits. It took effect if: each victim sent something late.
 //   - partition. What happens: Victims reach only each other, or nobody if every process is one. Connections go
 //     silent both ways and dials time out; nothing is reset. Clients stay with the rest. It took effect if: every
-//     process took its orders, and each victim met the cut. In a random part of all, a node that had nothing to say
+//     process took its orders, and each victim met the cut. In a site or a random part of all, a node that had nothing to say
 //     across it is made to call across it. That counts as no effect, which some victim must have.
 //   - lie. What happens: Each victim becomes one of the liars below. It took effect if: each told a lie to a node,
 //     gateway or member.
@@ -41,7 +41,9 @@
 // effect, but some victim must. With no count, the whole group is taken. The lab replays the ledger to know who is
 // who.
 //
-//   - dealers, standbys, gateways, all: As of that moment. all includes the gateways.
+//   - dealers, standbys, gateways, all: As of that moment. all includes the gateways and offices.
+//   - site: Every node, gateway and office of count sites. The default is one. An office tells no lies, and a power
+//     loss only kills it.
 //   - proposer: The dealer whose turn is next, and with a count those after it. The default is one.
 //   - outgoing, incoming: The two committees of the handover nearest in time, or else of the next scheduled round.
 //     A fault on incoming waits for the draw, so given the handover's own at_s it strikes in the middle of it.

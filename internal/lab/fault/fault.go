@@ -59,7 +59,7 @@ func Prepare(c *devnet.Cluster, processes []devnet.Process, powerLoss bool) (err
 		if c.Running(p) {
 			continue
 		}
-		if err = errors.Join(err, give(c, p, orders{})); powerLoss && !p.IsGateway() || power.Tracked(c.DataDir(p)) {
+		if err = errors.Join(err, give(c, p, orders{})); powerLoss && p.IsNode() || power.Tracked(c.DataDir(p)) {
 			err = errors.Join(err, power.Track(c.DataDir(p)))
 		}
 	}
@@ -220,7 +220,7 @@ func (d *Director) playRounds(ctx context.Context, f *fault) (err error) {
 
 // steal spreads a thief's rounds evenly over the rest of the load.
 func (d *Director) steal(ctx context.Context, f *fault) (*history.Theft, error) {
-	if len(d.local) < len(d.cluster.Processes) {
+	if len(d.local) < len(d.cluster.All()) {
 		return nil, errors.New("the thief reads the nodes' files, so all must be on one machine")
 	}
 	c := thief.Config{Cluster: d.cluster, Log: d.log, Handover: d.handOver, State: func() *ledger.State { return d.ledger.sight().State }}

@@ -23,7 +23,7 @@ func Check(w *workload.Workload, c *devnet.Cluster) error {
 	if b := w.BadClients; b != nil && len(b.Victims) > 0 && slices.Max(b.Victims) > dealers {
 		return code.BadConfig.Errorf("bad_clients.victims has %d, but there are %d dealers; scale it in a copy of the workload", slices.Max(b.Victims), dealers)
 	}
-	sizes := map[workload.Who]int{workload.Standbys: nodes - dealers, workload.Gateways: len(c.Processes) - nodes, workload.All: len(c.Processes)}
+	sizes := map[workload.Who]int{workload.Standbys: nodes - dealers, workload.Gateways: len(c.Processes) - nodes, workload.All: len(c.All()), workload.Site: w.SiteLayout().Count}
 	for i, f := range w.Faults {
 		size, listed := sizes[f.Who]
 		if !listed {
@@ -40,8 +40,8 @@ func Check(w *workload.Workload, c *devnet.Cluster) error {
 			return code.BadConfig.Errorf("faults[%d] is %s, but gateways have no disk", i, f.Kind)
 		case f.Kind == workload.Theft && c.Genesis.Size().Faulty() == 0:
 			return code.BadConfig.Errorf("faults[%d] is %s, but %d dealers tolerate no thief; start at least 4", i, f.Kind, dealers)
-		case f.Liar != "" && (!slices.Contains(liars, liar.Name(f.Liar)) || f.Who == workload.All):
-			return code.BadConfig.Errorf("faults[%d].liar is %q; it must be one of %q, and who must not be all", i, f.Liar, liars)
+		case f.Liar != "" && (!slices.Contains(liars, liar.Name(f.Liar)) || f.Who == workload.All || f.Who == workload.Site):
+			return code.BadConfig.Errorf("faults[%d].liar is %q; it must be one of %q, and who must not be all or site", i, f.Liar, liars)
 		}
 	}
 	return nil
@@ -54,20 +54,25 @@ func (d *Director) pick(ctx context.Context, f *fault) error {
 	if err != nil {
 		return err
 	}
+	if f.Kind == workload.Lie {
+		group = slices.DeleteFunc(group, devnet.Process.IsOffice) // no liar plays an office
+	}
+	targets := targetsAmong(group, f.Who)
 	count := f.Count
-	if f.Who == workload.Proposer {
+	if f.Who == workload.Proposer || f.Who == workload.Site {
 		count = max(1, count)
-	} else {
-		rand.New(rand.NewPCG(d.workload.Seed, uint64(f.number))).Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
+	}
+	if f.Who != workload.Proposer {
+		rand.New(rand.NewPCG(d.workload.Seed, uint64(f.number))).Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	}
 	sitting := d.ledger.sight().Committee
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// This goes by the schedule, on which all machines agree.
-	wear := func(p devnet.Process) (wear int) {
+	wear := func(t target) (wear int) {
 		for _, other := range d.faults {
-			if other.Befell(p.Name) {
+			if !slices.ContainsFunc(t, func(p devnet.Process) bool { return !other.Befell(p.Name) }) {
 				if wear = max(wear, 1); other.For == 0 || other.At+other.For > f.At {
 					return 2
 				}
@@ -75,8 +80,8 @@ func (d *Director) pick(ctx context.Context, f *fault) error {
 		}
 		return wear
 	}
-	slices.SortStableFunc(group, func(p, q devnet.Process) int { return wear(p) - wear(q) })
-	f.victims = group[:cmp.Or(count, len(group))]
+	slices.SortStableFunc(targets, func(a, b target) int { return wear(a) - wear(b) })
+	f.victims = slices.Concat(targets[:min(cmp.Or(count, len(targets)), len(targets))]...)
 	for _, p := range f.victims {
 		v := history.Victim{Name: p.Name, Liar: f.Liar}
 		if f.Kind == workload.Lie && v.Liar == "" {
@@ -85,6 +90,22 @@ func (d *Director) pick(ctx context.Context, f *fault) error {
 		f.Victims = append(f.Victims, v)
 	}
 	return nil
+}
+
+// A target is what a fault's count counts: one process, or all those of a site.
+type target []devnet.Process
+
+func targetsAmong(group []devnet.Process, who workload.Who) (targets []target) {
+	for i, p := range group {
+		if who == workload.Site {
+			i = p.Site
+		}
+		for len(targets) <= i {
+			targets = append(targets, nil)
+		}
+		targets[i] = append(targets[i], p)
+	}
+	return targets
 }
 
 // nextLiar deals out in turn the liars that will have occasion to lie.
@@ -111,8 +132,8 @@ func (d *Director) group(ctx context.Context, f *fault) ([]devnet.Process, error
 	c, due := d.cluster, d.start.Add(f.At.Duration())
 	var nodes []committee.Node
 	switch f.Who {
-	case workload.All:
-		return slices.Clone(c.Processes), nil
+	case workload.All, workload.Site:
+		return c.All(), nil
 	case workload.Gateways:
 		return c.Where(devnet.Process.IsGateway), nil
 	case workload.Standbys:

@@ -40,13 +40,14 @@ func (d *Director) wanted(p devnet.Process) (s state) {
 		switch {
 		case !f.active:
 		case f.Kind == workload.Partition:
-			everyone := len(f.victims) == len(d.cluster.Processes) // there is no rest, so each is alone
-			for _, q := range d.cluster.Nodes() {
+			all := d.cluster.All()
+			everyone := len(f.victims) == len(all) // there is no rest, so each is alone
+			for _, q := range all {
 				if f.Befell(q.Name) != (i >= 0) || everyone && q != p {
 					s.Unreachable = append(s.Unreachable, q.Address)
 				}
 			}
-			s.Deaf = s.Deaf || i >= 0 && p.IsGateway()
+			s.Deaf = s.Deaf || i >= 0 && !p.IsNode()
 			s.Knock = cmp.Or(s.Knock, f.knocks[p])
 		case i < 0:
 		case f.Kind.Stops():
@@ -146,7 +147,7 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 			if enough && d.wanted(p).Liar.NeedsLuck() || absent(p) {
 				err = nil
 			}
-			if err != nil && f.Kind == workload.Partition && f.Who == workload.All {
+			if err != nil && f.Kind == workload.Partition && (f.Who == workload.All || f.Who == workload.Site) {
 				return 0, d.knock(ctx, f, p, func() error { _, err := feels(p); return err })
 			}
 			return effect, err
@@ -154,8 +155,8 @@ func (d *Director) strike(ctx context.Context, f *fault) (verify func() error, e
 	}, d.giveAll()
 }
 
-// knock has a victim call across a cut that it has not met, until it does. A random
-// part of all may hold the few nodes that it talks to. What the knock meets shows that
+// knock has a victim call across a cut that it has not met, until it does. A site, or a random
+// part of all, may hold the few nodes that it talks to. What the knock meets shows that
 // the cut is real, and does not count as an effect: some other victim must have felt one.
 func (d *Director) knock(ctx context.Context, f *fault, p devnet.Process, met func() error) error {
 	rest := d.cluster.Where(func(q devnet.Process) bool { return !q.IsGateway() && !slices.Contains(f.victims, q) })
@@ -207,7 +208,8 @@ func felt(kind workload.FaultKind, before, after puppet.Effect) (uint64, error) 
 // damage does to a dead victim's disk what the fault does, and returns the bytes lost.
 func (d *Director) damage(f *fault, p devnet.Process) (uint64, error) {
 	dir := d.cluster.DataDir(p)
-	if f.Kind == workload.Kill || p.IsGateway() {
+	untracked := f.Kind == workload.PowerLoss && p.IsOffice() // its database writes past the lab's wrapper
+	if f.Kind == workload.Kill || p.IsGateway() || untracked {
 		return 0, nil
 	}
 	if f.Kind == workload.PowerLoss {

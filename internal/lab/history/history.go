@@ -24,11 +24,17 @@ type History struct {
 	Bodies   Bodies
 	Trades   []Trade
 	Resends  []Trade // second submissions, each through another gateway
+	Endings  []Trade // cancellations, each with the Index, From and To of its deal
 	Lookups  []Lookup
 	Reads    []Read
 	Settled  []Settled // in the order in which they came
 	Receipts []Receipt // a sample
 	Failures []Failure // indexed by Outcome, less one
+
+	Heard       []Heard
+	Watches     []Watch
+	FailedPolls []FailedPoll
+	Calls       uint64 // by members to gateways, to save and hear of their trades
 
 	Bad      []BadTrade
 	Setbacks map[Setback]int // attempts at an honest trade that failed, whatever came of it
@@ -50,6 +56,12 @@ type Trade struct {
 	ID               ID
 	Outcome          Outcome
 	Position         uint64 // from the verified receipt
+
+	// These are zero for a plain trade, whose body follows from its Index.
+	Kind      Kind
+	NoteBytes int32
+	Deal      DealID
+	Body      Sum
 }
 
 // A Setback is the code with which an attempt at one gateway ended.
@@ -149,6 +161,9 @@ func (h *History) Merge(part *History) error {
 	translate := func(o *Outcome) { *o = h.outcome(part.Failure(*o)) }
 	h.Trades = appendEach(h.Trades, part.Trades, func(t *Trade) { translate(&t.Outcome) })
 	h.Resends = appendEach(h.Resends, part.Resends, func(t *Trade) { translate(&t.Outcome) })
+	h.Endings = appendEach(h.Endings, part.Endings, func(t *Trade) { translate(&t.Outcome) })
+	h.FailedPolls = appendEach(h.FailedPolls, part.FailedPolls, func(p *FailedPoll) { translate(&p.Outcome) })
+	h.Heard, h.Watches, h.Calls = append(h.Heard, part.Heard...), append(h.Watches, part.Watches...), h.Calls+part.Calls
 	h.Lookups = appendEach(h.Lookups, part.Lookups, func(l *Lookup) { translate(&l.Outcome) })
 	h.Reads = appendEach(h.Reads, part.Reads, func(r *Read) { translate(&r.Outcome) })
 	h.Settled = appendEach(h.Settled, part.Settled, func(s *Settled) { translate(&s.Outcome) })

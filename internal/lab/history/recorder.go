@@ -29,6 +29,7 @@ type Recorder struct {
 	bad     list[BadTrade]
 	reads   list[Read]
 	settled list[Settled]
+	heard   list[Heard]
 
 	firstSaved chan struct{}
 }
@@ -68,6 +69,38 @@ func (r *Recorder) Resend(t Trade, err error) {
 	r.add(err, func(done time.Duration, o Outcome) {
 		t.Done, t.Outcome = done, o
 		r.resends.add(t)
+	})
+}
+
+// Ending records the end of a cancellation.
+func (r *Recorder) Ending(t Trade, err error) {
+	r.add(err, func(done time.Duration, o Outcome) {
+		t.Done, t.Outcome = done, o
+		r.h.Endings = append(r.h.Endings, t)
+	})
+}
+
+// Heard records the items of one answer of an inbox. Each has its own Done.
+func (r *Recorder) Heard(items []Heard) {
+	r.add(nil, func(time.Duration, Outcome) {
+		for _, item := range items {
+			r.heard.add(item)
+		}
+	})
+}
+
+// FailedPoll records why an inbox gave no whole answer.
+func (r *Recorder) FailedPoll(p FailedPoll, err error) {
+	r.add(err, func(done time.Duration, o Outcome) {
+		p.Done, p.Outcome = done, o
+		r.h.FailedPolls = append(r.h.FailedPolls, p)
+	})
+}
+
+// Watch records that a member has stopped following its inbox.
+func (r *Recorder) Watch(w Watch) {
+	r.add(nil, func(time.Duration, Outcome) {
+		r.h.Watches = append(r.h.Watches, w)
 	})
 }
 
@@ -203,7 +236,7 @@ func (r *Recorder) History() *History {
 	r.inspect(func() {
 		h = r.h
 		h.Trades, h.Resends, h.Reads, h.Settled = r.trades.all(), r.resends.all(), r.reads.all(), r.settled.all()
-		h.Bad, h.Setbacks = r.bad.all(), maps.Clone(h.Setbacks)
+		h.Heard, h.Bad, h.Setbacks = r.heard.all(), r.bad.all(), maps.Clone(h.Setbacks)
 	})
 	return &h
 }

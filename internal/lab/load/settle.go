@@ -22,12 +22,12 @@ const (
 func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 	ctx, stop := context.WithCancel(ctx)
 	var next, honest atomic.Uint64
-	next.Store(l.SettleFrom)
+	next.Store(l.First)
 	go func() {
 		defer stop()
 		var due uint64
-		for range l.Workload.Trades() {
-			due++
+		for t := range l.Workload.Trades() {
+			due += uint64(t.OnLedger())
 		}
 		<-sent
 		for at, moved := next.Load(), time.Now(); follow.Sleep(ctx, settlePause); {
@@ -42,7 +42,7 @@ func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 		}
 	}()
 
-	office := l.shared.Member(l.Settlement)
+	office := l.shared[0].Member(l.Settlement)
 	for follow.Sleep(ctx, settlePause) {
 		for t, err := range office.Settle(ctx, next.Load(), true) {
 			if err != nil {

@@ -207,7 +207,7 @@ func (m *meter) delivered(p devnet.Process) uint64 {
 // kept returns the bytes in each node's folder, less holes and unused reserves.
 func (m *meter) kept() (sizes []int64) {
 	for _, p := range m.processes {
-		if p.IsGateway() {
+		if !p.IsNode() {
 			continue
 		}
 		var size int64

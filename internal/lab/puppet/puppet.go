@@ -1,4 +1,4 @@
-// Package puppet runs a real node or gateway with strings attached.
+// Package puppet runs a real node, gateway or office with strings attached.
 //
 // The strings are two small files beside the process's config. The lab writes
 // [Orders] to one, and the process answers with their [Effect] in the other.
@@ -25,6 +25,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/archive/places"
 	"tidewater.example/sealed/internal/storage/config"
@@ -65,6 +66,11 @@ func (s Strings) Orders() Orders { return read[Orders](s.path("orders.json")) }
 
 // Effect returns what the process last reported.
 func (s Strings) Effect() Effect { return read[Effect](s.path("effect.json")) }
+
+// Place gives the process, from its next start on, the time that bytes take one way to each address that is not beside it.
+func (s Strings) Place(distances map[string]time.Duration) error {
+	return write(s.path("distances.json"), distances)
+}
 
 func write(path string, v any) error {
 	data, err := json.Marshal(v)
@@ -124,17 +130,36 @@ func RunGateway(ctx context.Context, path string, log io.Writer) error {
 	return run(ctx, path, &c.Process, liar.Self{ID: key.Public()}, daemon.Options{Log: log}, daemon.RunGateway)
 }
 
-func run(ctx context.Context, path string, c *config.Process, self liar.Self, o daemon.Options,
-	process func(context.Context, string, daemon.Options) error) (err error) {
+// RunOffice is books.RunOffice for a puppet. An office tells no lies, and has no tap.
+func RunOffice(ctx context.Context, path string, log io.Writer) error {
+	p := newPuppet(path, liar.Self{}, log)
+	return p.play(ctx, daemon.Options{Log: log, Sockets: p.panel}, books.RunOffice)
+}
+
+// A program is the product's own code for one kind of process.
+type program func(ctx context.Context, config string, o daemon.Options) error
+
+func run(ctx context.Context, path string, c *config.Process, self liar.Self, o daemon.Options, process program) (err error) {
 	if self.Genesis, err = genesis.Load(c.Genesis); err != nil {
 		return err
 	}
-	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: o.Log}
+	p := newPuppet(path, self, o.Log)
 	o.Sockets, o.Network, o.Service = p.panel, p.network, p.mask.Service
 	if ctx, err = tap.Attach(ctx, path, &o); err != nil {
 		return err
 	}
+	return p.play(ctx, o, process)
+}
 
+func newPuppet(path string, self liar.Self, log io.Writer) *puppet {
+	p := &puppet{strings: Strings(path), panel: cable.NewPanel(), mask: liar.NewMask(self), log: log}
+	distances := read[map[string]time.Duration](p.strings.path("distances.json"))
+	p.panel.Distance = func(address string) time.Duration { return distances[address] }
+	return p
+}
+
+// play runs the program, and has it obey its orders meanwhile.
+func (p *puppet) play(ctx context.Context, o daemon.Options, process program) error {
 	p.reported = p.strings.Effect()
 	p.panel.Blocked.Store(p.reported.Blocked)
 	p.panel.Delayed.Store(p.reported.Delayed)
@@ -153,7 +178,7 @@ func run(ctx context.Context, path string, c *config.Process, self liar.Self, o 
 			fmt.Fprintln(p.log, "reporting the bytes sent:", err)
 		}
 	}()
-	return process(ctx, path, o)
+	return process(ctx, string(p.strings), o)
 }
 
 type puppet struct {

@@ -19,6 +19,17 @@
 //   - reads, failed_reads, read_p99_ms: Of authorized reads, each with its look-up.
 //   - settlement_lag_ms: The longest from a trade's receipt to its line in settlement. Settlement may outlast the
 //     drain, as long as it moves.
+//   - heard: Trades that their counterparty got from its inbox, verified and opened. A saved trade that is never
+//     heard fails the run. Hearing may outlast the drain, as long as some office answers.
+//   - heard_p99_ms: The highest p99, in any 10 s, of the time from when a trade was due until it was heard.
+//     heard_p50_ms is the median of the whole run. Both leave out the trades of heard_apart.
+//   - heard_apart, heard_again_ms: When a fault strikes an office, the trades of its watchers that were unheard then,
+//     or fell due in the next 75 s, are judged apart. The longest that one of them went unheard after the fault began
+//     must be 75 s at most.
+//   - failed_polls: Questions to an office that got no whole answer, by code.
+//   - ended: Deals that their parties cancelled.
+//   - calls_per_trade: Members' calls to gateways for each saved trade, with retries and all that hearing takes. It
+//     leaves out the workload's reads, resends, cancellations, cheats and settlement, and the calls of offices.
 //   - cpu_us_per_trade: User and system time from /proc, summed over each role's processes, for each saved trade.
 //     Reads and settlement are in it.
 //   - sent_bytes_per_trade: All that each role's processes wrote to their connections, with TLS but not TCP, for

@@ -17,6 +17,7 @@ type Run struct {
 	Workload                 *workload.Workload // scaled
 	Scale                    float64
 	Nodes, Dealers, Gateways int
+	Offices                  []string // the name of each site's
 	History                  *history.History
 	Blocks                   []history.Block // by height
 	Usage                    []meter.Usage
@@ -58,6 +59,10 @@ type Report struct {
 	LongestGapMs        Figure            `json:"longest_gap_ms"` // between blocks, while trades were waiting
 	Blocks              int               `json:"blocks"`
 	Resends             int               `json:"resends"`
+
+	CallsPerTrade Ratio `json:"calls_per_trade"` // by members to gateways
+	Ended         int   `json:"ended,omitempty"` // deals that were cancelled
+	*Hearing
 
 	Reads             int    `json:"reads"`        // authorized ones
 	FailedReads       int    `json:"failed_reads"` // of those
@@ -137,6 +142,16 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 	return json.Marshal(math.Round(float64(f)*10) / 10)
 }
 
+// A Ratio is a Figure that is written to a thousandth.
+type Ratio float64
+
+func (r Ratio) MarshalJSON() ([]byte, error) {
+	if !Figure(r).finite() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(math.Round(float64(r)*1000) / 1000)
+}
+
 func (f Figure) String() string {
 	if math.IsNaN(float64(f)) {
 		return "?"
@@ -170,6 +185,7 @@ func New(run Run) *Report {
 	r.addSetbacks(run.History)
 	r.addBadClients(run.History, run.Blocks)
 	r.addUnmet(run.Workload.Expect)
+	r.addDeals(run)
 	r.addGaps(run)
 	r.addFaults(run.History, run.Blocks)
 	r.addRows(run.History, run.Blocks)

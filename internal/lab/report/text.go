@@ -38,6 +38,17 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
 	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)
+	if h := r.Hearing; h != nil {
+		line("heard", "%d; p50 %v ms, worst window's p99 %v ms", h.Heard, h.HeardP50Ms, h.HeardP99Ms)
+		if h.HeardApart > 0 {
+			line("heard apart", "%d by members whose office was struck, within %v ms", h.HeardApart, h.HeardAgainMs)
+		}
+		if len(h.FailedPolls) > 0 {
+			line("failed polls", "%v", h.FailedPolls)
+		}
+		line("offices", "%v µs a trade, and at most %v MB", r.CPUUsPerTrade.Office, r.PeakRSSMB.Office)
+	}
+	line("calls a trade", "%.3f", r.CallsPerTrade)
 	c, m := r.CPUUsPerTrade, r.PeakRSSMB
 	line("µs a trade", "dealers %v, standbys %v, gateways %v, clients %v", c.Dealers, c.Standbys, c.Gateways, c.Clients)
 	line("peak MB", "dealer %v, standby %v, gateway %v, client %v", m.Dealer, m.Standby, m.Gateway, m.Client)

@@ -16,6 +16,7 @@ type Sums struct {
 	Standbys Figure `json:"standbys"`
 	Gateways Figure `json:"gateways"`
 	Clients  Figure `json:"clients"`
+	Office   Figure `json:"office"`
 }
 
 // Peaks hold a figure for each role, of the process in which it was highest.
@@ -24,18 +25,19 @@ type Peaks struct {
 	Standby Figure `json:"standby"`
 	Gateway Figure `json:"gateway"`
 	Client  Figure `json:"client"`
+	Office  Figure `json:"office,omitzero"`
 }
 
 func sums(usage []meter.Usage, of func(u meter.Usage, role string) Figure) (s Sums) {
 	for _, u := range usage {
-		s = Sums{s.Dealers + of(u, "dealer"), s.Standbys + of(u, "standby"), s.Gateways + of(u, "gateway"), s.Clients + of(u, meter.Clients)}
+		s = Sums{s.Dealers + of(u, "dealer"), s.Standbys + of(u, "standby"), s.Gateways + of(u, "gateway"), s.Clients + of(u, meter.Clients), s.Office + of(u, "office")}
 	}
 	return s
 }
 
 func peaks(usage []meter.Usage, of func(u meter.Usage, role string) Figure) (p Peaks) {
 	for _, u := range usage {
-		p = Peaks{max(p.Dealer, of(u, "dealer")), max(p.Standby, of(u, "standby")), max(p.Gateway, of(u, "gateway")), max(p.Client, of(u, meter.Clients))}
+		p = Peaks{max(p.Dealer, of(u, "dealer")), max(p.Standby, of(u, "standby")), max(p.Gateway, of(u, "gateway")), max(p.Client, of(u, meter.Clients)), max(p.Office, of(u, "office"))}
 	}
 	return p
 }
@@ -124,10 +126,10 @@ func (r *Report) addGaps(run Run) {
 	}
 	none := Figure(math.NaN())
 	for _, s := range []*Sums{&r.CPUUsPerTrade, &r.SentBytesPerTrade} {
-		*s = Sums{none, none, none, s.Clients}
+		*s = Sums{none, none, none, s.Clients, none}
 	}
 	for _, p := range []*Peaks{&r.PeakRSSMB, &r.PeakOpenFiles} {
-		*p = Peaks{none, none, none, p.Client}
+		*p = Peaks{none, none, none, p.Client, none}
 	}
 	r.WireBytesPerShare, r.KeptBytesPerTrade = none, none
 	some := strings.Join(run.Unmeasured[:min(4, len(run.Unmeasured))], ", ")

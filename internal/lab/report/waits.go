@@ -42,6 +42,15 @@ func p99(lists [][]Figure) Figure {
 	return tails[len(tails)-rank]
 }
 
+// worstP99 returns the highest p99 of any window of a load. It takes the sorted waits of the trades due in each second.
+func worstP99(waits [][]Figure, load time.Duration) (worst Figure) {
+	loaded := int((load + time.Second - 1) / time.Second)
+	for first := 0; first == 0 || first+window <= loaded; first++ {
+		worst = max(worst, p99(waits[first:min(first+window, len(waits))]))
+	}
+	return worst
+}
+
 func wait(due, done time.Duration, o history.Outcome) Figure {
 	if o != history.OK {
 		return endless
@@ -82,10 +91,7 @@ func (r *Report) addTrades(h *history.History, load time.Duration) {
 	slices.Sort(all)
 	r.P50Ms, r.P99Ms, r.SlowestMs, r.LateP99Ms = percentile(all, 50), percentile(all, 99), percentile(all, 100), p99(late)
 
-	loaded := int((load + time.Second - 1) / time.Second)
-	for first := 0; first == 0 || first+window <= loaded; first++ {
-		r.WorstWindowP99Ms = max(r.WorstWindowP99Ms, p99(waits[first:min(first+window, len(waits))]))
-	}
+	r.WorstWindowP99Ms = worstP99(waits, load)
 	saved := 0
 	for i, s := range r.Seconds {
 		if saved += s.Saved; i >= window {

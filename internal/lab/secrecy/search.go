@@ -96,7 +96,7 @@ func (r *Run) addMembers(n *needles[*find]) {
 	}
 	trades := r.History.Trades
 	for i := 0; i < len(trades); i += 1 + len(trades)/maxTexts {
-		n.add(r.History.Bodies.Body(trades[i].Index, min(needleSize, int(trades[i].Bytes))), text)
+		n.add(r.History.Excerpt(&trades[i], needleSize), text)
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	maxRate        = 10_000_000
 	maxSeconds     = 7 * 24 * 3600
 	maxFactor      = 1000
+	maxRTTMs       = 10_000
 )
 
 // A checker keeps the first thing that it finds wrong.
@@ -45,6 +46,15 @@ func (w *Workload) check() error {
 	between(c, "resend_fraction", w.ResendFraction, 0, 1)
 	c.that(slices.ContainsFunc(w.Sizes, func(s Size) bool { return s.Weight > 0 }), "sizes", "needs an entry with a weight above 0")
 	c.that(len(w.Phases) > 0, "phases", "needs an entry")
+	if w.Kind != "" {
+		oneOf(c, "trades", w.Kind, Bare, Deals)
+	}
+	c.that(w.Kind != Deals || w.Controllers > 1, "controllers", "is 1, and a deal needs two parties")
+	between(c, "member_rtt_ms", w.MemberRTTMs, 0, maxRTTMs)
+	if w.Sites != nil {
+		between(c, "sites.count", w.Sites.Count, 1, quorum.MaxSeats)
+		between(c, "sites.rtt_ms", w.Sites.RTTMs, 0, maxRTTMs)
+	}
 
 	for i, s := range w.Sizes {
 		c.prefix = fmt.Sprintf("sizes[%d].", i)
@@ -69,12 +79,18 @@ func (w *Workload) check() error {
 	for i, f := range w.Faults {
 		c.prefix = fmt.Sprintf("faults[%d].", i)
 		f.check(c)
+		c.that(f.Who != Site || w.Sites != nil, "who", "is %q, but the workload has no sites", f.Who)
+		c.that(f.Who != Site || f.Count <= w.SiteLayout().Count, "count", "is %d, but there are %d sites", f.Count, w.SiteLayout().Count)
 		c.that(f.At.Duration() <= w.Duration(), "at_s", "is after the last phase has ended")
 		c.that(f.Kind != Theft || len(w.Faults) == 1, "kind", "is %q, which takes all the seats that are tolerated, and must be the only fault", f.Kind)
 	}
 	c.prefix = "expect."
 	if p := w.Expect.P99Ms; p != nil {
 		c.that(*p > 0, "p99_ms", "must be above 0")
+	}
+	if p := w.Expect.HeardP99Ms; p != nil {
+		c.that(*p > 0, "heard_p99_ms", "must be above 0")
+		c.that(w.Hearing, "heard_p99_ms", "needs hearing")
 	}
 	if f := w.Expect.SavedFraction; f != nil {
 		between(c, "saved_fraction", *f, 0, 1)
@@ -125,7 +141,7 @@ func (f Fault) check(c *checker) {
 	if !f.Kind.HasVictims() {
 		c.that(f.Who == "" && f.Count == 0 && f.For == 0, "kind", "is %q, which takes no who, count or for_s", f.Kind)
 	} else {
-		oneOf(c, "who", f.Who, Dealers, Proposer, Outgoing, Incoming, Standbys, Gateways, All)
+		oneOf(c, "who", f.Who, Dealers, Proposer, Outgoing, Incoming, Standbys, Gateways, All, Site)
 		c.that(f.Count >= 0, "count", "must not be negative")
 	}
 	c.that(f.Liar == "" || f.Kind == Lie, "liar", "needs kind to be %q", Lie)

@@ -13,6 +13,11 @@
 //   - sizes: [{bytes, weight}], from 1 to 65,536 bytes.
 //   - phases: [{seconds, rate, ramp_to, arrivals, burst_every_s}]. arrivals is poisson (the default), even, or
 //     burst, in which a period's trades all fall due as it starts.
+//   - trades: bare (the default) or deals: see Deals.
+//   - hearing: An office runs at each site, and every member follows its inbox there.
+//   - sites: {count, rtt_ms}. Whole pools, gateways, offices and members are dealt out to the sites in turn, and any
+//     two sites are rtt_ms apart.
+//   - member_rtt_ms: The round trip from each member to its own site. The other sites are rtt_ms further.
 //   - resend_fraction: Trades sent again through another gateway: half racing the original, half after its receipt.
 //   - reads.per_trade: Reads fall due with trades, saved or not, and go by ID. Author and counterparty take half
 //     each. A read that falls due before anything is saved waits, with its clock running.
@@ -21,11 +26,18 @@
 //   - reads.settlement: A grant holder follows the ledger and rebuilds every trade.
 //   - faults: [{at_s, for_s, kind, who, count, delay_ms, liar, rounds}]: see Faults.
 //   - bad_clients: {fraction, rate_multiplier, kinds, victims}: see Bad clients.
-//   - expect: Ceilings on p99_ms (for every window), failed_reads and settlement_lag_ms, and a floor on
-//     saved_fraction.
+//   - expect: Ceilings on p99_ms and heard_p99_ms (for every window), failed_reads and settlement_lag_ms, and a
+//     floor on saved_fraction.
 //
 // Counts of victims are never scaled. To run siege on 16 dealers, change them in a copy; a count above the size of
 // its group is an error.
+//
+// # Deals
+//
+// A trade's recipient signs an offer, and its sender accepts that through an outbox, under a dated key. The offer
+// passes between them at no cost. The note of the terms pads the trade to its size. A size too small for any terms
+// gets no note, and one over 4,096 bytes is a plain trade under a key. The parties cancel one deal in 200 as soon as
+// it is saved. A cancellation is checked like any trade, and is left out of due, saved and the waits.
 //
 // # Bad clients
 //

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sort"
 	"time"
+
+	"tidewater.example/sealed/internal/protocol/sale"
 )
 
 // A Trade is one honest trade of the schedule.
@@ -15,6 +17,23 @@ type Trade struct {
 	From, To int           // controllers
 	Bytes    int
 	Resend   bool
+	Deal     bool // To signs an offer, and From accepts it
+	Ends     bool // the parties cancel the deal once it is saved
+}
+
+const (
+	// MaxDealBytes is the size up to which a deal's terms can be padded, which their note does. A larger trade is a plain one.
+	MaxDealBytes = sale.MaxNote
+	// One deal in endEvery is cancelled, beginning with one of the first, so that a short run has an ending too.
+	endEvery, firstEnding = 200, 5
+)
+
+// OnLedger returns how many trades this one puts on the ledger, which is two if it is a deal that ends.
+func (t Trade) OnLedger() int {
+	if t.Ends {
+		return 2
+	}
+	return 1
 }
 
 // Occasion returns the trade itself. It is what a trade, a cheat and a read have in common.
@@ -60,7 +79,7 @@ func (w *Workload) Trades() iter.Seq[Trade] {
 		senders, recipients := zipf(w.Controllers, w.SenderSkew), zipf(w.Controllers, w.RecipientSkew)
 		sizes := weighted(len(w.Sizes), func(i int) float64 { return w.Sizes[i].Weight })
 		var t Trade
-		honest := w.Honest()
+		honest, deals := w.Honest(), 0
 		for t.Due = range w.arrivals() {
 			t.From, t.To = senders.draw(rng)%honest, recipients.draw(rng)
 			if t.To == t.From {
@@ -68,6 +87,11 @@ func (w *Workload) Trades() iter.Seq[Trade] {
 			}
 			t.Bytes = w.Sizes[sizes.draw(rng)].Bytes
 			t.Resend = rng.Float64() < w.ResendFraction
+			t.Deal = w.Kind == Deals && t.Bytes <= MaxDealBytes
+			if t.Deal {
+				deals++
+			}
+			t.Ends = t.Deal && deals%endEvery == firstEnding
 			if !yield(t) {
 				return
 			}

@@ -18,11 +18,48 @@ type Workload struct {
 	RecipientSkew  float64     `json:"recipient_skew"` // likewise
 	Sizes          []Size      `json:"sizes"`
 	Phases         []Phase     `json:"phases"`
-	ResendFraction float64     `json:"resend_fraction"` // trades sent again, through another gateway
+	Kind           TradeKind   `json:"trades,omitempty"`
+	Hearing        bool        `json:"hearing,omitempty"` // every member follows its inbox at an office
+	Sites          *Sites      `json:"sites,omitempty"`
+	MemberRTTMs    Millis      `json:"member_rtt_ms,omitempty"` // from each member to the site nearest to it
+	ResendFraction float64     `json:"resend_fraction"`         // trades sent again, through another gateway
 	Reads          Reads       `json:"reads"`
 	BadClients     *BadClients `json:"bad_clients,omitempty"`
 	Faults         []Fault     `json:"faults,omitempty"`
 	Expect         Expect      `json:"expect"`
+}
+
+// A TradeKind says how trades are made. The default is Bare.
+type TradeKind string
+
+const (
+	Bare  TradeKind = "bare"  // random bytes, saved with no key
+	Deals TradeKind = "deals" // the recipient signs an offer, and the sender accepts it under a key
+)
+
+// Sites are places that are all equally far from each other.
+type Sites struct {
+	Count int    `json:"count"`
+	RTTMs Millis `json:"rtt_ms"`
+}
+
+// SiteLayout returns the workload's sites. One that names none has a single site.
+func (w *Workload) SiteLayout() Sites {
+	if w.Sites == nil {
+		return Sites{Count: 1}
+	}
+	return *w.Sites
+}
+
+// SiteOf returns the site that is nearest to a controller.
+func (w *Workload) SiteOf(controller int) int { return controller % w.SiteLayout().Count }
+
+// Distance returns the time that bytes take one way between two sites.
+func (s Sites) Distance(from, to int) time.Duration {
+	if from == to {
+		return 0
+	}
+	return s.RTTMs.Duration() / 2
 }
 
 // A Size is one length of trade, and its share of the load.
@@ -92,7 +129,7 @@ type Fault struct {
 	For     Seconds   `json:"for_s,omitempty"` // zero: they never recover
 	Kind    FaultKind `json:"kind"`
 	Who     Who       `json:"who,omitempty"`
-	Count   int       `json:"count,omitempty"` // zero: all whom Who names
+	Count   int       `json:"count,omitempty"` // zero: all whom Who names, or one site or proposer
 	DelayMs float64   `json:"delay_ms,omitempty"`
 	Liar    string    `json:"liar,omitempty"`   // for Lie; the default is a mix
 	Rounds  int       `json:"rounds,omitempty"` // for Theft
@@ -137,27 +174,37 @@ const (
 	Standbys Who = "standbys"
 	Gateways Who = "gateways"
 	All      Who = "all"
+	Site     Who = "site" // every process of Count sites
 )
 
 // Expect holds the limits that a run must meet. Nil means no limit.
 type Expect struct {
 	P99Ms         *float64 `json:"p99_ms,omitempty"`         // a ceiling, for every window
+	HeardP99Ms    *float64 `json:"heard_p99_ms,omitempty"`   // likewise
 	SavedFraction *float64 `json:"saved_fraction,omitempty"` // a floor
 
 	FailedReads     *int     `json:"failed_reads,omitempty"`      // a ceiling
 	SettlementLagMs *float64 `json:"settlement_lag_ms,omitempty"` // a ceiling
 
-	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, SettlementLagMs,
+	// SafetyOnly waives what the machine's speed or chance decides: P99Ms, HeardP99Ms, SettlementLagMs,
 	// and that the liars who need luck find occasion to lie. All other liars still must.
 	//
 	// The flag --safety-only in cmd/sealed-lab says what it gains, why it is off, and when to turn it on.
 	SafetyOnly bool `json:"-"`
 }
 
+// HearAgainWithin is how long a member may hear nothing after a fault has struck its office.
+const HearAgainWithin = 75 * time.Second
+
 // Seconds is a time as workloads write it.
 type Seconds float64
 
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Millis is a short time as workloads write it.
+type Millis float64
+
+func (m Millis) Duration() time.Duration { return Seconds(m / 1000).Duration() }
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {
@@ -189,6 +236,16 @@ func (w *Workload) Duration() (total time.Duration) {
 		total += p.Seconds.Duration()
 	}
 	return total
+}
+
+// WithControllers returns w with another number of controllers.
+func (w *Workload) WithControllers(n int) (*Workload, error) {
+	fitted := *w
+	fitted.Controllers = n
+	if err := fitted.check(); err != nil {
+		return nil, code.BadConfig.Errorf("with %d controllers: %v", n, err)
+	}
+	return &fitted, nil
 }
 
 // Scaled returns w with every rate multiplied, and nothing else.

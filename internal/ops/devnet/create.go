@@ -32,6 +32,10 @@ type Options struct {
 	// would weigh on the lab's figures. `sealed dev up` and the demo turn it on. See journal/office.md.
 	Office bool
 
+	// Sites is the number of places that whole pools and gateways are dealt out to in turn. Each has an office, if
+	// there is any. The default is one. They only label the processes, and the lab adds the distances.
+	Sites int
+
 	// OneRoster has every gateway and member read the authority's roster file, so that one file shows and sets the
 	// roster. Nothing was measured. It is off because each has its own in a deployment, and sharing hides what goes
 	// wrong with stale ones. `sealed dev up` turns it on. See journal/rosters-in-pieces.md.
@@ -71,6 +75,8 @@ func (o Options) Check() error {
 		return code.BadConfig.Errorf("nodes: is %d; with %d dealers, choose from %[2]d to %d", o.Nodes, o.Dealers, min(maxNodes, o.Dealers*genesis.MaxPool))
 	case o.Gateways < 1 || o.Gateways > genesis.MaxGateways:
 		return code.BadConfig.Errorf("gateways: is %d; choose from 1 to %d", o.Gateways, genesis.MaxGateways)
+	case o.Sites < 1 || o.Sites > o.Dealers:
+		return code.BadConfig.Errorf("sites: is %d; each needs a pool, so with %d dealers choose from 1 to %[2]d", o.Sites, o.Dealers)
 	case o.Round < time.Second || o.Round > genesis.MaxRound:
 		return code.BadConfig.Errorf("round: is %v; choose from a second to a year", o.Round)
 	}
@@ -81,6 +87,7 @@ func (o Options) withDefaults() Options {
 	o.Dealers = cmp.Or(o.Dealers, quorum.MaxSeats)
 	o.Nodes = cmp.Or(o.Nodes, o.Dealers)
 	o.Gateways = cmp.Or(o.Gateways, max(2, len(o.GatewayHosts)))
+	o.Sites = cmp.Or(o.Sites, 1)
 	o.Members = max(o.Members, profileCount)
 	o.Round = cmp.Or(o.Round, 15*time.Minute)
 	if len(o.Hosts) == 0 {
@@ -122,7 +129,7 @@ func Create(dir string, o Options) (*Cluster, error) {
 	}
 	processes := o.Nodes + o.Gateways
 	if o.Office {
-		processes++
+		processes += o.Sites
 	}
 	ports, guards, err := choosePorts(2*processes, o.Hosts)
 	if err != nil {
@@ -210,8 +217,10 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	}
 	p.Key = key.Public()
 	shared := config.Process{Genesis: "../../genesis.json", Key: "key", Listen: at(p.listenHost(), 0), Monitor: at(p.listenHost(), 1)}
-	if !p.IsGateway() {
-		p.Operator = o.operatorOf(len(c.Processes))
+	if p.IsGateway() {
+		p.Site = (len(c.Processes) - o.Nodes) % o.Sites
+	} else {
+		p.Site, p.Operator = seat%o.Sites, o.operatorOf(len(c.Processes))
 	}
 	c.Processes = append(c.Processes, p)
 	if p.IsGateway() {

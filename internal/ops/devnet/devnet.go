@@ -58,6 +58,8 @@ type Layout struct {
 	Members   int       `json:"members"`
 	Processes []Process `json:"processes"` // the nodes and gateways
 	Office    *Process  `json:"office,omitempty"`
+
+	OtherOffices []Process `json:"other_offices,omitempty"` // those of the sites after the first
 }
 
 // A Process is one node, gateway or office.
@@ -70,6 +72,7 @@ type Process struct {
 	Key     sign.PublicKey `json:"key"`
 
 	Operator string `json:"operator,omitempty"` // of a node; layouts of version 1 leave it to the seat
+	Site     int    `json:"site,omitempty"`
 }
 
 // IsGateway reports whether p is a gateway.
@@ -134,7 +137,7 @@ func (c *Cluster) Named(names ...string) ([]Process, error) {
 
 // On returns the processes of one machine.
 func (c *Cluster) On(host string) ([]Process, error) {
-	processes := c.Where(func(p Process) bool { return p.Host == host })
+	processes := slices.DeleteFunc(c.All(), func(p Process) bool { return p.Host != host })
 	if len(processes) == 0 {
 		return nil, code.BadConfig.Errorf("the cluster has nothing on %q; cluster.json lists its hosts", host)
 	}

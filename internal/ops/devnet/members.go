@@ -102,7 +102,7 @@ func (c *Cluster) enrol(o Options, officePorts []int) error {
 		}
 	}
 	if o.Office {
-		if err := c.addOffice(o, officePorts); err != nil {
+		if err := c.addOffices(o, officePorts); err != nil {
 			return err
 		}
 	}
@@ -132,8 +132,8 @@ func (c *Cluster) HandOut(roster *member.Roster) error {
 	for _, p := range c.Where(Process.IsGateway) {
 		paths = append(paths, c.OwnRosterPath(p))
 	}
-	if c.Office != nil {
-		paths = append(paths, c.OwnRosterPath(*c.Office))
+	for _, p := range c.Offices() {
+		paths = append(paths, c.OwnRosterPath(p))
 	}
 	for _, path := range paths {
 		if err := roster.Save(path); err != nil {

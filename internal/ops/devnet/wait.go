@@ -137,7 +137,7 @@ func (c *Cluster) WaitListening(ctx context.Context, processes ...Process) error
 
 // listening reports whether p itself answers, which it does only once it has all its ports.
 func (c *Cluster) listening(ctx context.Context, p Process) bool {
-	if !p.IsGateway() {
+	if p.IsNode() {
 		_, err := c.Remote(p).Status(ctx, remote.StatusRequest{})
 		return err == nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/stall"
+	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/config"
 )
@@ -24,12 +24,17 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 	if err != nil {
 		return err
 	}
-	m, err := client.Open(c.Profile)
+	var options client.Options
+	var sockets peer.Sockets = peer.TCP{}
+	if o.Sockets != nil {
+		sockets, options.Dial = o.Sockets, o.Sockets.Dial
+	}
+	m, err := client.OpenWith(c.Profile, options)
 	if err != nil {
 		return err
 	}
 	defer m.Close()
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := sockets.Listen(c.Listen)
 	if err != nil {
 		return code.BadConfig.Errorf("listen: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
