@@ -36,7 +36,7 @@ func TestAnHonestAnswerIsWithinItsQuerysBound(t *testing.T) {
 			run := &batch.Run{Classes: make([]byte, batch.RunLength), Pieces: make([]byte, batch.RunLength*size), Path: path}
 			for text, piece := range map[Text]Piece{Pieces: {Bare: make([]byte, size)}, ProvenPieces: {Run: run}} {
 				q := &Query{Text: text}
-				fit := q.fitting(n, slices.Values(slices.Repeat([]Piece{piece}, n.Threshold())))
+				fit := q.fitting(n, share.KeyedForm, slices.Values(slices.Repeat([]Piece{piece}, n.Threshold())))
 				if len(fit) == 0 || class.Capacity() <= 2048 && len(fit) < n.Threshold() {
 					t.Errorf("at %d seats, only %d of text %d fit for trades of %d bytes", n, len(fit), text, class.Capacity())
 				}

@@ -102,7 +102,7 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 		d.Pieces = []Piece{{Seat: h.Excerpt.Seat, Bare: h.Excerpt.Piece}}
 	case len(h.Columns) == 0:
 	case q.Text == Pieces || q.Text == ProvenPieces:
-		d.Pieces = q.fitting(h.Manifest.Size(), h.pieces(q))
+		d.Pieces = q.fitting(h.Manifest.Size(), h.Manifest.Form, h.pieces(q))
 		if q.Text == Pieces && len(d.Pieces) < len(h.Columns) {
 			d.Pieces = h.ownPiece(q)
 		}
