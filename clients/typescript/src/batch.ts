@@ -1,8 +1,8 @@
 // What a reader checks of a batch: its certificate, manifest, runs and columns (docs/spec/batches.md).
 
+import { commitmentDigest, FIRST_FORM, type Form, pieceSize, readCommitment, type Scope } from "./commitment.js";
 import { encodeRows, fingerprint, FINGERPRINT_SIZE } from "./erasure.js";
 import { quorum, threshold, validSeats, verify } from "./group.js";
-import { commitmentDigest, pieceSize, readCommitment, type Scope } from "./share.js";
 import { type Bytes, decode, type Decoder, ensure, equal, H, join, pathRoot, range, treeRoot, u64, u8 } from "./wire.js";
 
 const MAX_TRADES = 1024;
@@ -20,6 +20,7 @@ export type BatchHeader = ReturnType<typeof readBatchHeader>;
 
 export function readBatchHeader(d: Decoder) {
   const h = d.keep(() => ({
+    ...(d.extension((): Form => ({ keyed: true, roster: d.u64() })) ?? FIRST_FORM),
     epoch: d.u64(),
     gateway: d.hash(),
     nonce: d.fixed(16),
@@ -66,8 +67,8 @@ export const holders = (c: Certificate, j: number) => c.acks.filter((ack) => !ha
 /** Checks a manifest against a trusted header, and returns each trade's size class. */
 export function checkManifest(scope: Scope, header: BatchHeader, manifest: Bytes): Bytes {
   const [sent, flat] = decode(manifest, (d) => [readBatchHeader(d).encoded, d.bytes()]);
-  const commitments = decode(flat, (d) => range(header.count).map(() => readCommitment(d)));
-  const root = treeRoot(commitments.map((m) => commitmentDigest(scope, m.encoded)));
+  const commitments = decode(flat, (d) => range(header.count).map(() => readCommitment(d, header)));
+  const root = treeRoot(commitments.map((m) => commitmentDigest(scope, m)));
   ensure(equal(sent, header.encoded) && equal(root, header.manifestRoot), "bad_batch", "the manifest is not that of the batch");
   return Uint8Array.from(commitments, (m) => m.sizeClass);
 }
@@ -75,12 +76,13 @@ export function checkManifest(scope: Scope, header: BatchHeader, manifest: Bytes
 export const readRun = (d: Decoder) => ({ classes: d.bytes(RUN_LENGTH), pieces: d.bytes(), path: d.path() });
 
 const runLeaf = (classes: Bytes, pieces: Bytes) => H("run", u8(classes.length), classes, pieces);
-export const span = (classes: Bytes, n: number) => classes.reduce((size, sizeClass) => size + pieceSize(sizeClass, n), 0);
+export const span = (header: BatchHeader, classes: Bytes) =>
+  classes.reduce((size, sizeClass) => size + pieceSize(header, sizeClass, header.columnRoots.length), 0);
 
 /** The j-th of some pieces that lie end to end. */
-function pieceAt(classes: Bytes, pieces: Bytes, j: number, n: number): Bytes {
-  const start = span(classes.subarray(0, j), n);
-  return pieces.subarray(start, start + pieceSize(classes[j], n));
+function pieceAt(header: BatchHeader, classes: Bytes, pieces: Bytes, j: number): Bytes {
+  const start = span(header, classes.subarray(0, j));
+  return pieces.subarray(start, start + span(header, classes.subarray(j, j + 1)));
 }
 
 /** A seat's piece of the j-th trade, if the run is under the seat's root. That root may itself be forged. */
@@ -89,20 +91,20 @@ export function pieceOfRun(header: BatchHeader, seat: number, j: number, { class
   const root = pathRoot(runLeaf(classes, pieces), path, run, Math.ceil(header.count / RUN_LENGTH));
   const length = Math.min(RUN_LENGTH, header.count - run * RUN_LENGTH);
   ensure(seat < n && classes.length === length && equal(root, header.columnRoots[seat]), "bad_batch", "a run does not match its root");
-  return pieceAt(classes, pieces, j % RUN_LENGTH, n);
+  return pieceAt(header, classes, pieces, j % RUN_LENGTH);
 }
 
 /** A seat's piece of the j-th trade, if its column passes. All that pass lie on one codeword. */
 export function pieceOfColumn(ledger: Bytes, header: BatchHeader, classes: Bytes, seat: number, j: number, column: Bytes): Bytes {
   const n = header.columnRoots.length;
-  ensure(seat < n && column.length === span(classes, n), "bad_batch", "a column has the wrong shape");
+  ensure(seat < n && column.length === span(header, classes), "bad_batch", "a column has the wrong shape");
   const leaves = decode(column, (d) =>
     range(Math.ceil(header.count / RUN_LENGTH))
       .map((run) => classes.subarray(run * RUN_LENGTH, (run + 1) * RUN_LENGTH))
-      .map((run) => runLeaf(run, d.fixed(span(run, n)))),
+      .map((run) => runLeaf(run, d.fixed(span(header, run)))),
   );
   ensure(equal(treeRoot(leaves), header.columnRoots[seat]), "bad_batch", "a column does not match its root");
   const seed = H("fingerprint", ledger, header.manifestRoot, join(...header.columnRoots));
   ensure(equal(fingerprint(seed, column), encodeRows(n, header.fingerprint)[seat]), "bad_batch", "a column does not match the fingerprint");
-  return pieceAt(classes, column, j, n);
+  return pieceAt(header, classes, column, j);
 }

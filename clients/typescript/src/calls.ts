@@ -5,7 +5,7 @@ import { Failover } from "./failover.js";
 import type { Gateway, Service } from "./gateway.js";
 import type { GatewayList } from "./gateways.js";
 import type { Proofs } from "./proofs.js";
-import type { Keys } from "./share.js";
+import type { Keys } from "./keys.js";
 import { showing } from "./showing.js";
 import { AGAIN } from "./standing.js";
 import { ensure } from "./wire.js";
@@ -51,7 +51,7 @@ export class Calls {
   run<T>(
     duty: Duty,
     { about, ...policy }: Parameters<Failover["run"]>[0] & { about?: string },
-    attempt: (service: Service, gateway: Gateway, turnedAway: boolean) => Promise<T>,
+    attempt: (service: Service, gateway: Gateway) => Promise<T>,
   ): Promise<T> {
     const unavailable = new Set<Gateway>();
     this.watcher.beforeAttempt();
@@ -79,8 +79,8 @@ export class Calls {
       );
       ensure(epoch > 0, "unavailable", "the founders are still making the vault key");
       checkTime(); // a crowd of calls may have waited for the same committee
-      const doubting = attempt(service, gateway, turnedAway).catch((err) =>
-        this.proofs.verifier.committees.doubt(err) ? attempt(service, gateway, turnedAway) : Promise.reject(err),
+      const doubting = attempt(service, gateway).catch((err) =>
+        this.proofs.verifier.committees.doubt(err) ? attempt(service, gateway) : Promise.reject(err),
       );
       return doubting.catch(async (err) => {
         if (err.code === "unavailable") unavailable.add(gateway);

@@ -3,7 +3,7 @@
 
 import type { Roster } from "./roster.js";
 import type { RosterRef } from "./rosterfile.js";
-import type { Trade } from "./share.js";
+import type { Trade } from "./draft.js";
 import { type Bytes, bytes, checking, decode, ensure, equal, join, SealedError, u64, utf8, VERSION } from "./wire.js";
 
 /** A sale of energy, to be delivered from start until end. */
@@ -82,7 +82,7 @@ export function decodeEnergy(body: Bytes): EnergyTrade {
  * Only the author has signed: the ledger does not show that the other party agreed.
  */
 export function openEnergy(saved: Trade & { roster: RosterRef }, roster: Roster): EnergyTrade {
-  roster.parties(saved.author, saved.to, saved.roster);
+  roster.parties(saved);
   return decodeBetween(saved.body, saved.author, saved.to.sign);
 }
 

@@ -22,6 +22,26 @@ export class PendingError extends SealedError {
   }
 }
 
+/**
+ * The order's key has a trade that is not this order, or may not be. A repeat gives the same answer.
+ * The code is replayed if that trade binds, ended if it binds nobody, and written_off if it cannot be read.
+ */
+export class FinalError extends SealedError {
+  constructor(
+    code: string,
+    reason: string,
+    readonly receipt: Receipt,
+  ) {
+    super(code, `the key has trade ${receipt.id}, and ${reason}`);
+  }
+}
+
+export const oldLedger = () =>
+  new SealedError(
+    "old_ledger",
+    "the ledger does not run version 4 of the protocol yet; save with the earlier release of this package until it does",
+  );
+
 /** The trade is saved. With unknown_member it binds nobody, so it may be made again. With stale_roster that is unknown. */
 export class UnboundError extends SealedError {
   constructor(

@@ -7,7 +7,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { GatewayService, RefusalSchema } from "./generated/sealed/v1/gateway_pb.js";
 import type { Listing } from "./genesis.js";
-import type { Keys } from "./share.js";
+import type { Keys } from "./keys.js";
 import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION } from "./wire.js";
 
 export const CALL_TIMEOUT_MS = 15_000;

@@ -57,6 +57,9 @@ function rule(holds: unknown, field: string, reason: string): asserts holds {
 
 export type Genesis = ReturnType<typeof parseGenesis>;
 
+/** The version of the protocol in which a ledger begins, by the format of its genesis. */
+const FOUNDING_PROTOCOL: Record<number, number> = { 3: 1, 4: 2, 5: 4 };
+
 /** Genesis is the root of trust: whoever supplies it answers for it. */
 export function parseGenesis(json: string) {
   return checking("bad_config", () => {
@@ -84,7 +87,7 @@ export function parseGenesis(json: string) {
       const i = Number(ticket % BigInt(pool.length));
       return { identity: unhex(pool[i].key), signing: unhex(g.founding_keys[seat][i]) };
     });
-    return { id, authority: g.authority, founders, gateways: g.gateways };
+    return { id, protocol: FOUNDING_PROTOCOL[g.version], authority: g.authority, founders, gateways: g.gateways };
   });
 }
 
@@ -109,7 +112,7 @@ export const soundAuthority = (authority: GenesisFile["authority"]) => fitsKeys(
 
 /** Makes the checks of the Go package genesis, in the same order. */
 function check(g: GenesisFile, termsId: Bytes) {
-  rule(g.version === 3 || g.version === 4, "version", `is ${g.version}, but this build reads 3 to 4; use a matching build`);
+  rule(g.version in FOUNDING_PROTOCOL, "version", `is ${g.version}, but this build reads 3 to 5; use a matching build`);
   rule(fits(g.name), "name", "is empty or too long");
   rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
   rule(fitsKeys(g.authority), "authority", "the threshold does not fit the keys");

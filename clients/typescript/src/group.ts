@@ -2,7 +2,7 @@
 
 import { ed25519, ristretto255 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
-import { type Bytes, H } from "./wire.js";
+import { type Bytes, H, H4 } from "./wire.js";
 
 export type Point = typeof ristretto255.Point.BASE;
 export const G: Point = ristretto255.Point.BASE;
@@ -16,6 +16,7 @@ export const validSeats = (n: number) => Number.isInteger(n) && 4 <= n && n <= 6
 
 export const scalarOfHash = (hash: Bytes) => BigInt.asUintN(252, bytesToNumberLE(hash));
 export const Hs = (name: string, ...parts: Bytes[]) => scalarOfHash(H(name, ...parts));
+export const Hs4 = (name: string, ...parts: Bytes[]) => scalarOfHash(H4(name, ...parts));
 export const scalarBytes = (s: bigint): Bytes => numberToBytesLE(s, 32);
 
 export function parseScalar(b: Bytes): bigint | undefined {

@@ -9,9 +9,12 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure, Secret, Text, unseal, Verdict } from "./answer.js";
 import { checkManifest, holders, pieceOfColumn, pieceOfRun, span } from "./batch.js";
+import { pieceSize, type Scope } from "./commitment.js";
+import type { Trade } from "./draft.js";
 import { decodeRows, encodeRows } from "./erasure.js";
 import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
-import { open, pieceSize, type Scope, type Trade } from "./share.js";
+import type { Access } from "./keys.js";
+import { open, vaultOf } from "./share.js";
 import type { Committee } from "./committees.js";
 import type { Proof, Verifier } from "./verifier.js";
 import { type Bytes, checking, decode, ensure, equal, H, hex, isZero, range, SealedError } from "./wire.js";
@@ -112,7 +115,7 @@ export class Climb {
     private readonly memory: Memory,
     private readonly source: Source,
     private readonly proof: Proof,
-    private readonly key: bigint,
+    private readonly access: Access,
   ) {
     this.#sitting = verifier.latest;
     this.#vault = this.#sitting.vault.map(point);
@@ -201,8 +204,17 @@ export class Climb {
       const trusted = without(unasked, doubted);
       const seats = trusted.length >= lacking ? trusted : unasked;
       const want = Math.min(lacking + spare, seats.length);
-      const [columnSize, held] = [text === Text.Columns ? span(this.#classes, n) : 0, [...rung.pieces.keys()]];
-      const query = encodeQuery(dealers.epoch, this.proof, times(this.key, G), times(this.#ephemeral, G), secret, text, columnSize, held);
+      const [columnSize, held] = [text === Text.Columns ? span(this.proof.batch, this.#classes) : 0, [...rung.pieces.keys()]];
+      const query = encodeQuery(
+        dealers.epoch,
+        this.proof,
+        times(this.access.key, G),
+        times(this.#ephemeral, G),
+        secret,
+        text,
+        columnSize,
+        held,
+      );
       const answers = await this.source.ask(query, want, seats);
 
       const answered = seats.filter((seat) => answers.has(seat));
@@ -213,7 +225,7 @@ export class Climb {
       for (const seat of answered) heard.add(seat);
       const digest = H("query", this.#scope.ledger, query);
       for (const seat of answered) {
-        const plain = unseal(this.key, this.#ephemeral, point(dealers.seats[seat].delivery), digest, seat, answers.get(seat)!);
+        const plain = unseal(this.access.key, this.#ephemeral, point(dealers.seats[seat].delivery), digest, seat, answers.get(seat)!);
         try {
           const d = plain && decode(plain, readDisclosure);
           const useful = d && this.#take(rung, secret, text, digest, seat, d);
@@ -257,7 +269,7 @@ export class Climb {
     const keep = (owner: number, checked: () => Bytes | undefined) => {
       if (rung.pieces.has(owner) || rung.pieces.size >= this.#t) return;
       const [piece, n] = [checked(), this.#scope.seats];
-      ensure(owner < n && piece?.length === pieceSize(commitment.sizeClass, n), "bad_share", "a piece has the wrong shape");
+      ensure(owner < n && piece?.length === pieceSize(commitment, commitment.sizeClass, n), "bad_share", "a piece has the wrong shape");
       rung.pieces.set(owner, piece);
       rung.givers.set(owner, seat);
     };
@@ -306,7 +318,14 @@ export class Climb {
     if (!this.#shared || !this.#ciphertext) return;
 
     const { commitment } = this.proof;
-    const opened = (this.#opened = open(this.#scope, this.#vault[0], commitment, this.#shared, this.#ciphertext));
+    const opened = (this.#opened = open(
+      this.#scope,
+      vaultOf(this.#sitting.vault[0]),
+      commitment,
+      this.#shared,
+      this.#ciphertext,
+      this.access,
+    ));
     this.#proven ||= !!opened;
     if (!this.#proven) {
       [this.#shared, this.#misled] = [undefined, true];

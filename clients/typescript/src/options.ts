@@ -7,8 +7,18 @@ import type { Bytes } from "./wire.js";
 export interface Options {
   /** The member's 32 secret bytes. */
   seed: Bytes;
-  /** The seeds that this one has replaced. They read the member's earlier trades, and sign nothing. */
+  /** The seeds that this one has replaced. They read the member's earlier trades and find its earlier orders, and sign nothing. */
   formerSeeds?: Bytes[];
+  /**
+   * The setting first_card: the signing key of one of the member's cards. It is the owner's word that no order's key without
+   * a time will come again from before that card. If one does, its order is saved twice.
+   */
+  firstCard?: Bytes;
+  /**
+   * Returns the file old-references, if `sealed member upgrade` has written it. A member from before version 4 of the protocol
+   * places no order without it. It is called for each order, and must return the same array while the file is the same.
+   */
+  oldReferences?: () => Bytes | undefined;
   /** The text of genesis.json, from a source that you trust. */
   genesis: string;
   /** The text of roster.json, which gives names, and the gateways if they have changed since genesis. */

@@ -1,7 +1,8 @@
 // Asking one gateway for a proof, and verifying it. Nothing here chooses a gateway or retries.
 
 import type { RetryBudget } from "./budget.js";
-import type { Committee, Header } from "./committees.js";
+import { Clock } from "./clock.js";
+import { type Committee, type Header, KEYED_VERSION } from "./committees.js";
 import { confirm } from "./confirm.js";
 import type { Service } from "./gateway.js";
 import { Walker } from "./handovers.js";
@@ -9,17 +10,29 @@ import type { Source } from "./ladder.js";
 import { Hints } from "./notice.js";
 import { LastBlock } from "./showing.js";
 import { AGAIN } from "./standing.js";
-import { parseAbsence, parseProof, parseRegistryProof, parseTip, type Receipt, type Verifier } from "./verifier.js";
+import {
+  parseAbsence,
+  parseBlockEnds,
+  parseProof,
+  parseRegistryProof,
+  parseSealedHeader,
+  parseTip,
+  type Receipt,
+  type SealedHeader,
+  type Verifier,
+} from "./verifier.js";
 import { type Bytes, ensure, SealedError, unhex } from "./wire.js";
 
 export const headerOf = (receipt: Receipt): Header => parseProof(receipt.proof).header;
 
 /** Fetches proofs, with the committees that it takes to verify them. */
 export class Proofs {
+  readonly clock = new Clock();
   readonly hints: Hints;
   readonly lastBlock = new LastBlock();
   readonly #walker: Walker;
   readonly #fetching = new Map<string, Promise<unknown>>();
+  #newest?: Header;
 
   constructor(
     readonly verifier: Verifier,
@@ -31,20 +44,63 @@ export class Proofs {
     this.hints = new Hints(verifier.committees, retries);
   }
 
+  /** The newest header that is verified, and confirmed if it had to be. */
+  get newest(): Header | undefined {
+    return this.#newest;
+  }
+
+  /** Whether the latest known committee takes trades of the keyed form. */
+  get takesKeyed(): boolean {
+    return (this.verifier.latest.summary?.version ?? 0) >= KEYED_VERSION;
+  }
+
+  /** The epoch counts first, since the stolen keys of an old one can seal any height. */
+  #note(header: Header) {
+    const later = this.#newest ? header.epoch - this.#newest.epoch || header.height - this.#newest.height : 1;
+    if (later > 0) this.#newest = header;
+    this.clock.saw(header.timeMs);
+  }
+
   /** Returns the header of the last block, which a quorum of dealers vouches for during the call. */
-  async tip(service: Service): Promise<Header> {
+  async tip(service: Service, wantedMs: number): Promise<Header> {
     const challenge = crypto.getRandomValues(new Uint8Array(32));
-    const response = await service.tip({ challenge, hintedEpoch: BigInt(this.hints.epoch) }).catch((err) => {
-      throw err.code === "unconfirmed" ? new SealedError("unavailable", "no quorum of dealers says which roster is in force") : err;
-    });
+    const response = await service
+      .tip({ challenge, hintedEpoch: BigInt(this.hints.epoch), wantedTimeMs: BigInt(wantedMs) })
+      .catch((err) => {
+        throw err.code === "unconfirmed" ? new SealedError("unavailable", "no quorum of dealers says which roster is in force") : err;
+      });
     if (response.completion.length > 0) await this.complete(service, response.completion);
     const proof = parseTip(response.proof);
-    if (proof.epoch >= this.verifier.committees.pinnedEpoch) await this.#committee(service, proof.epoch);
-    await this.#committee(service, proof.header.epoch);
+    if (proof.epoch >= this.verifier.committees.pinnedEpoch) await this.committee(service, proof.epoch);
+    await this.committee(service, proof.header.epoch);
     service.checkTime();
     this.verifier.tip(proof, challenge);
     if (!this.verifier.committees.sawClosing(proof.header)) await this.confirm(service, proof.header, proof.epoch);
+    if (this.#newest && this.#newest.epoch < proof.epoch) this.#newest = undefined; // stolen keys of that epoch may have sealed it
+    this.#note(proof.header);
     return proof.header;
+  }
+
+  /** Verifies a header with its seal, as a gateway sends it to show a later roster. */
+  async sealedHeader(service: Service, encoded: Bytes): Promise<Header> {
+    return this.#sealed(service, parseSealedHeader(encoded), this.verifier.committees.pinnedEpoch);
+  }
+
+  async headerAt(service: Service, height: number): Promise<Header> {
+    const since = this.verifier.committees.pinnedEpoch;
+    const { blocks } = await service.blocks({ from: { case: "height", value: BigInt(height) }, limit: 1, maxBytes: 1 });
+    ensure(blocks.length > 0, "unavailable", `the gateway did not send block ${height}`);
+    const sealed = parseBlockEnds(blocks[0].block);
+    ensure(sealed.header.height === height, "bad_block", `block ${sealed.header.height} came in place of block ${height}`);
+    return this.#sealed(service, sealed, since);
+  }
+
+  async #sealed(service: Service, sealed: SealedHeader, since: number): Promise<Header> {
+    await this.committee(service, sealed.header.epoch);
+    service.checkTime();
+    const header = this.verifier.sealed(sealed);
+    await this.confirm(service, header, since);
+    return header;
   }
 
   /** Looks a trade up for a caller that will give up its draft, and so is as wary of an old receipt as a save is. */
@@ -55,13 +111,20 @@ export class Proofs {
     return receipt;
   }
 
+  /** Returns the receipt of a saved trade in place of an outage's error, since a look-up needs no quorum. */
+  async savedDespite(err: unknown, service: Service, id: string): Promise<Receipt> {
+    const outage = err instanceof SealedError && err.code === "unavailable";
+    const receipt = outage && (await this.confirmedAt(service, id).catch(() => undefined));
+    return receipt || Promise.reject(err);
+  }
+
   /** Asks one gateway for a receipt. It returns none for a proven absence. */
   async lookupAt(service: Service, id: string): Promise<Receipt | undefined> {
     const challenge = crypto.getRandomValues(new Uint8Array(32));
     const { receipt, absence } = await service.lookup({ id: unhex(id), challenge });
     if (absence.length === 0) return this.receipt(service, id, receipt);
     const proof = parseAbsence(absence);
-    if (proof.epoch >= this.verifier.committees.pinnedEpoch) await this.#committee(service, proof.epoch);
+    if (proof.epoch >= this.verifier.committees.pinnedEpoch) await this.committee(service, proof.epoch);
     service.checkTime();
     this.verifier.absence(proof, unhex(id), challenge);
     return undefined;
@@ -73,7 +136,7 @@ export class Proofs {
    * A later committee that the pin has passed over may be forged with old shares of the chain key.
    */
   async confirm(service: Service, header: Header, since: number) {
-    if (header.epoch >= since && this.verifier.committees.followed(header.epoch)) return;
+    if (header.epoch >= since && this.verifier.committees.followed(header.epoch)) return this.#note(header);
     const { epoch } = this.verifier.latest;
     const source = this.dealers(service);
     try {
@@ -82,6 +145,7 @@ export class Proofs {
       await this.follow(service).catch(() => {}); // err says more
       throw this.verifier.latest.epoch > epoch ? AGAIN : err;
     }
+    this.#note(header);
   }
 
   /** Reports whether a gateway proves that a position is written off. Any failure is a no. */
@@ -90,7 +154,7 @@ export class Proofs {
       .registry({})
       .then(async (response) => {
         const proof = parseRegistryProof(response.proof);
-        await this.#committee(service, proof.header.epoch);
+        await this.committee(service, proof.header.epoch);
         if (!this.verifier.writtenOff(proof, position)) return false;
         const { latest, committees } = this.verifier;
         if (!committees.sawClosing(proof.header)) await this.confirm(service, proof.header, latest.epoch);
@@ -133,7 +197,7 @@ export class Proofs {
   }
 
   /** Returns the committee of an epoch, from a gateway unless it is known. */
-  async #committee(service: Service, epoch: number): Promise<Committee> {
+  async committee(service: Service, epoch: number): Promise<Committee> {
     const find = () => this.verifier.committees.find(epoch);
     return find() ?? this.#inTurn(service, epoch, async () => find() ?? this.#fetchCommittee(service, epoch));
   }
@@ -147,7 +211,7 @@ export class Proofs {
 
   async receipt(service: Service, id: string, encoded: Bytes): Promise<Receipt> {
     const proof = parseProof(encoded);
-    const committee = await this.#committee(service, proof.header.epoch);
+    const committee = await this.committee(service, proof.header.epoch);
     service.checkTime();
     const receipt = this.verifier.receipt(proof, committee);
     ensure(receipt.id === id, "bad_receipt", "the receipt is for another trade");
@@ -158,7 +222,7 @@ export class Proofs {
   /** Returns a gateway as a way to the dealers. */
   dealers(service: Service): Source {
     return {
-      committee: (epoch) => this.#committee(service, epoch),
+      committee: (epoch) => this.committee(service, epoch),
       async ask(query, want, seats) {
         const avoid = seats.reduce((rest, seat) => rest ^ (1n << BigInt(seat)), 2n ** 64n - 1n);
         const { answers } = await service.read({ query, want, avoid });

@@ -1,13 +1,14 @@
 // Looking a trade up by its ID, and reading it.
 
 import type { Calls } from "./calls.js";
+import type { Trade } from "./draft.js";
 import type { CallOptions } from "./failover.js";
 import type { Gateway, Service } from "./gateway.js";
+import { type Keys, Role } from "./keys.js";
 import { Climb, Memory, type Road } from "./ladder.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { RosterRef } from "./rosterfile.js";
 import type { RosterView } from "./rosterview.js";
-import type { Keys, Trade } from "./share.js";
 import { parseProof, type Receipt } from "./verifier.js";
 import { ensure, SealedError } from "./wire.js";
 
@@ -21,9 +22,9 @@ export type SavedTrade = Trade & { receipt: Receipt; roster: RosterRef };
 export class Reader {
   readonly #grantMemory = new Memory();
 
+  /** The first of the keys is the present one. */
   constructor(
-    private readonly keys: Keys,
-    private readonly formerKeys: Keys[],
+    private readonly keys: Keys[],
     private readonly proofs: Proofs,
     private readonly calls: Calls,
     private readonly rosters: RosterView,
@@ -49,9 +50,9 @@ export class Reader {
     const proof = parseProof(receipt.proof);
     // If the receipt's committee turns out to have left, the receipt is unconfirmed. A second look-up gives one that is.
     const overtaken = () => since <= receipt.epoch && receipt.epoch < this.proofs.verifier.committees.pinnedEpoch;
-    const isParty = (keys: Keys) => keys.readerKey(proof.commitment) !== keys.grantKey();
-    const key = (this.formerKeys.find(isParty) ?? this.keys).readerKey(proof.commitment);
-    const memory = () => (key === this.keys.grantKey() ? this.#grantMemory : new Memory());
+    const accesses = this.keys.map((keys) => keys.access(proof.commitment));
+    const access = accesses.find(({ role }) => role !== Role.Auditor) ?? accesses[0];
+    const memory = () => (access.role === Role.Auditor ? this.#grantMemory : new Memory());
     const hopeUntil = performance.now() + CONFIRMATION_MS;
     const policy = { timeoutMs: deadline - performance.now(), signal, refusal: "unconfirmed", about: id };
     // A trade that is written off may still be recoverable, and a gateway can make any read fail.
@@ -68,7 +69,7 @@ export class Reader {
       return provenAt < Infinity && (everywhere || performance.now() - provenAt > CONFIRMATION_MS);
     };
     const climb = (service: Service, gateway: Gateway) =>
-      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, key).run(road).catch(async (err) => {
+      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, access).run(road).catch(async (err) => {
         if (err.code === "unavailable" && (await isGap(service, gateway))) {
           return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
         }

@@ -1,5 +1,7 @@
 // The roster: the members and their keys, as the authority endorsed them (docs/spec/members.md).
 
+import type { Trade } from "./draft.js";
+import type { Address } from "./keys.js";
 import { parseSummary, type Summary } from "./summary.js";
 import { type Genesis, type Listing, MAX_GATEWAYS, MAX_TEXT_BYTES, parseDocument } from "./genesis.js";
 import {
@@ -15,7 +17,6 @@ import {
   ROSTER_VERSION,
 } from "./log.js";
 import { type Card, type RosterFile, type RosterRef, rosterShape } from "./rosterfile.js";
-import type { Address } from "./share.js";
 import { type Retirement, signedByAuthority, type Succession } from "./succession.js";
 import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 } from "./wire.js";
 
@@ -70,6 +71,12 @@ interface Index {
   read: Map<string, number>;
 }
 
+/** A card's keys, with the numbers of the rosters that admitted and retired it. The second is 0 while it has not been. */
+export type Period = Address & { since: number; until: number };
+
+/** What it takes to judge a saved trade: its parties' keys, and the roster that was in force at its block. */
+type Judged = Omit<Trade, "body"> & { roster: RosterRef };
+
 /** The members, as the authority endorsed them. */
 export class Roster {
   /** If there are any, they replace those of genesis. */
@@ -84,6 +91,7 @@ export class Roster {
   readonly #file: RosterFile;
   readonly #ref: RosterRef;
   readonly #index: Index = { name: new Map(), sign: new Map(), read: new Map() };
+  readonly #periods = new Map<string, Period[]>();
 
   /** Verifies the text of a roster's file. */
   static parse(genesis: Genesis, json: string): Roster {
@@ -157,11 +165,26 @@ export class Roster {
 
   /** The address of a member under a roster that this one covers. The default is this very one, which may no longer be in force. */
   address(name: string, number = this.number): Address {
+    const address = this.holder(name, number);
+    ensure(address, "unknown_member", "nobody of that name is on the roster");
+    return address;
+  }
+
+  /** @internal Like address, but it returns nothing for a name that has no card in force. */
+  holder(name: string, number: number): Address | undefined {
     const last = this.#find("name", name);
     const admitted = (card: Card) => card.name === name && card.since <= number;
     const card = !last || admitted(last) ? last : this.#file.cards.filter(admitted).pop();
-    ensure(card && (card.until === 0 || number < card.until), "unknown_member", "nobody of that name is on the roster");
-    return { sign: unhex(card.sign), read: unhex(card.read) };
+    return card && (card.until === 0 || number < card.until) ? { sign: unhex(card.sign), read: unhex(card.read) } : undefined;
+  }
+
+  /** @internal Returns all the cards of a name, the oldest first. */
+  cardsOf(name: string): Period[] {
+    const periods =
+      this.#periods.get(name) ??
+      this.#file.cards.filter((card) => card.name === name).map((card) => ({ ...card, sign: unhex(card.sign), read: unhex(card.read) }));
+    this.#periods.set(name, periods);
+    return periods;
   }
 
   /** The gateways that were removed after the roster of this number, by this one or one that it descends from. */
@@ -207,8 +230,21 @@ export class Roster {
     return this.#find("sign", hex(signingKey))?.name;
   }
 
-  /** Names the parties of a trade, if both held these very keys under the roster that was in force at its block. */
-  parties(author: Bytes, to: Address, inForce: RosterRef): { author: string; to: string } {
+  /** @internal Like nameOf, but both keys must be those of one card. */
+  ownerOf({ sign, read }: Address): string | undefined {
+    const card = this.#find("sign", hex(sign));
+    return card?.read === hex(read) ? card.name : undefined;
+  }
+
+  /** Names the parties of a trade from read, if both held these very keys under the roster that was in force at its block. */
+  parties(trade: Judged): { author: string; to: string } {
+    const verdict = this.verdict(trade);
+    ensure(typeof verdict !== "string", "unknown_member", String(verdict));
+    return verdict;
+  }
+
+  /** @internal Like parties, but it returns the reason for which a trade binds nobody. */
+  verdict({ author, authorRead, to, roster: inForce }: Judged): { author: string; to: string } | string {
     ensure(
       this.covers(inForce),
       "stale_roster",
@@ -216,12 +252,13 @@ export class Roster {
     );
     const holder = (key: Bytes, party: string) => {
       const card = this.#find("sign", hex(key));
-      ensure(card && inForce.number > 0 && card.since <= inForce.number, "unknown_member", `unknown_${party}`);
-      ensure(card.until === 0 || inForce.number < card.until, "unknown_member", `retired_${party}`);
-      return card;
+      if (!card || inForce.number === 0 || inForce.number < card.since) return `unknown_${party}`;
+      return card.until === 0 || inForce.number < card.until ? card : `retired_${party}`;
     };
     const [from, counterparty] = [holder(author, "author"), holder(to.sign, "counterparty")];
-    ensure(counterparty.read === hex(to.read), "unknown_member", "wrong_read_key");
-    return { author: from.name, to: counterparty.name };
+    if (typeof from === "string") return from;
+    if (typeof counterparty === "string") return counterparty;
+    const readable = counterparty.read === hex(to.read) && (!authorRead || from.read === hex(authorRead));
+    return readable ? { author: from.name, to: counterparty.name } : "wrong_read_key";
   }
 }

@@ -1,7 +1,7 @@
 // Which roster a member holds, and how it learns of later ones.
 
 import type { Calls } from "./calls.js";
-import { claimedMandate, Committees } from "./committees.js";
+import { claimedMandate, Committees, type Header } from "./committees.js";
 import { type Deadline, deadlineOf } from "./deadline.js";
 import { Download, type Downloader } from "./download.js";
 import type { Service } from "./gateway.js";
@@ -10,7 +10,6 @@ import type { Options } from "./options.js";
 import type { Proofs } from "./proofs.js";
 import { Roster } from "./roster.js";
 import type { RosterRef } from "./rosterfile.js";
-import type { Address } from "./share.js";
 import { type Retirement, retirementBy } from "./succession.js";
 import { type Bytes, ensure } from "./wire.js";
 
@@ -104,21 +103,21 @@ export class RosterView {
     return this.roster?.number !== 0;
   }
 
-  /** Reports whether the member has seen the keys of either party retired. */
-  retired(author: Bytes, to: Address): boolean {
-    return [author, to.sign].some((key) => this.roster?.retired(key, this.#named));
-  }
-
-  /** Returns the roster that is in force, by a tip that one gateway proves during the call. */
-  async inForce(service: Service): Promise<RosterRef> {
+  /** Returns the header of the last block, which one gateway proves during the call. It names the roster in force. */
+  tip(service: Service, wantedMs = 0): Promise<Header> {
     [this.#hasAsked, this.#askedAt] = [true, performance.now()];
-    return (await this.proofs.tip(service)).roster;
+    return this.proofs.tip(service, wantedMs);
   }
 
   /** The first urgent check waits for no interval, which the process may not live to see pass. */
   stuck(urgent: boolean) {
     if (urgent) this.check(this.#hasAsked ? this.calls.patienceMs : 0);
     else this.check();
+  }
+
+  /** Reports whether the roster at hand covers a named one. */
+  holds(named: RosterRef): boolean {
+    return named.number === 0 || !!this.roster?.speaks(this.#retirement, named);
   }
 
   /** Returns a roster that covers the one that a verified block names, from a gateway if need be. */
@@ -129,7 +128,7 @@ export class RosterView {
     return roster;
   }
 
-  /** Is covering for the roster that a proven tip names. */
+  /** Is covering for the roster that the newest verified header names. */
   async atTip(inForce: RosterRef, rest: Deadline): Promise<Roster> {
     const roster = await this.covering(inForce, rest);
     if (this.calls.gateways.lacks(inForce)) this.#seekInForce(inForce);
@@ -167,8 +166,8 @@ export class RosterView {
     if (!paid) return;
     [this.#checking, this.#askedAt] = [true, began];
     this.calls
-      .run("listing", { timeoutMs: ROSTER_CHECK_MS }, (service) => this.inForce(service))
-      .then((inForce) => {
+      .run("listing", { timeoutMs: ROSTER_CHECK_MS }, (service) => this.tip(service))
+      .then(({ roster: inForce }) => {
         if (performance.now() - began < this.calls.retries.promptMs) this.calls.retries.credit(1, performance.now());
         return inForce.number > 0 ? this.atTip(inForce, deadlineOf()) : undefined;
       })

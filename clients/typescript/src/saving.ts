@@ -1,138 +1,185 @@
-// Saving a draft, and judging whether it binds.
+// Saving a draft. A save goes by the newest header that the member has verified, and its split names that header's roster.
+// The ledger counts the trade only under that very roster, so the header need not be fresh (docs/spec/order-keys.md).
 
 import type { Calls } from "./calls.js";
-import { type Deadline, deadlineOf } from "./deadline.js";
-import { PendingError, UnboundError } from "./errors.js";
-import type { CallOptions } from "./failover.js";
+import { tradeId } from "./commitment.js";
+import type { Deadline } from "./deadline.js";
+import { type Draft, type FirstDraft, parseDraft } from "./draft.js";
+import { FinalError, oldLedger, PendingError, UnboundError } from "./errors.js";
+import type { Gateway, Service } from "./gateway.js";
+import type { Headers } from "./headers.js";
+import { type Address, sameAddress } from "./keys.js";
 import { headerOf, type Proofs } from "./proofs.js";
-import type { RosterRef } from "./rosterfile.js";
 import type { RosterView } from "./rosterview.js";
-import { type Address, checkedSplit, parseDraft, tradeId } from "./share.js";
-import type { Turns } from "./turns.js";
-import type { Receipt } from "./verifier.js";
-import { type Bytes, copyOf, ensure, hex, SealedError } from "./wire.js";
+import { checkedSplit } from "./share.js";
+import { AGAIN } from "./standing.js";
+import { parseProof, type Receipt } from "./verifier.js";
+import { type Bytes, ensure, equal, hex, SealedError } from "./wire.js";
 
-/** How long a proof of the roster serves a save that is only slow. */
-const MAX_PROOF_AGE_MS = 60_000;
-/** How long it serves one that a gateway has turned away. */
-const MAX_PROOF_AGE_IN_OUTAGE_MS = 1_000;
+/** What became of a draft under one roster. */
+export type Sent =
+  | Receipt
+  /** A verified header names a later roster. The draft may have been saved before that. */
+  | "superseded"
+  /** A quorum has just shown that the ledger does not run version 4 yet. */
+  | "old_ledger";
+
+/** When this very call made a draft: the pinned epoch, and this machine's time. A draft that was kept has none. */
+interface Made {
+  epoch: number;
+  timeMs: number;
+}
+
+/** A draft without a key is saved, or is proven never to be. */
+type Outcome = Receipt | "retired" | "expired" | "old_ledger";
 
 export class Saver {
   constructor(
     private readonly proofs: Proofs,
     private readonly calls: Calls,
     private readonly rosters: RosterView,
-    private readonly turns: Turns,
+    private readonly headers: Headers,
   ) {}
 
-  async submit(author: Address, resolving: Address | Promise<Address>, prepare: (to: Address) => Bytes, rest: Deadline): Promise<Receipt> {
+  /** Saves a new trade that has no key. If a name's keys turn out to be replaced, the trade is made again for the new ones. */
+  async submit(to: Address | string, prepare: (to: Address) => Bytes, rest: Deadline): Promise<Receipt> {
     // It yields for an address too, so that a crowd of calls all start their clocks before the first one splits.
-    const address = await resolving;
-    ensure(rest().timeoutMs! > 0, "unavailable", "the time ran out before the trade was made");
-    ensure(
-      !this.rosters.retired(author.sign, address),
-      "unknown_member",
-      "the keys of a party have been retired, so the trade was not sent",
-    );
-    const receipt = await this.#save(prepare(address), this.proofs.verifier.committees.pinnedEpoch, rest());
-    return this.#binding(receipt, author.sign, address, rest);
-  }
-
-  async save(encodedDraft: Bytes, options?: CallOptions): Promise<Receipt> {
-    const [rest, kept] = [deadlineOf(options), copyOf(encodedDraft, "a draft")];
-    const draft = parseDraft(this.proofs.verifier.ledger, kept);
-    const id = hex(tradeId(draft));
-    const pending = (err: SealedError) => Promise.reject(new PendingError(err, id, kept));
-
-    let begun = false;
-    const saving = this.turns.run(rest(), async () => {
-      begun = true;
-      // The draft may be of any age, and a thief may hold its counterparty's keys by now.
-      let receipt = this.rosters.followed ? await this.#learnRosterOrReceipt(id, rest).catch(pending) : undefined;
-      if (!receipt && this.rosters.retired(draft.author, draft.to)) {
-        receipt = await this.calls
-          .run("listing", { ...rest(), about: id }, (service) => this.proofs.confirmedAt(service, id))
-          .catch(pending);
-        ensure(receipt, "unknown_member", `the keys of a party have been retired, so trade ${id} was not sent; prepare it again`);
-      }
-      receipt ??= await this.#save(kept, 0, rest());
-      return this.#binding(receipt, draft.author, draft.to, rest);
-    });
-    return saving.catch((err) => (begun ? Promise.reject(err) : pending(err))); // an earlier call may have sent the draft
-  }
-
-  /** Returns the receipt if its trade binds both parties under the roster in force at its block. */
-  async #binding(receipt: Receipt, author: Bytes, to: Address, rest: Deadline): Promise<Receipt> {
-    const inForce = headerOf(receipt).roster;
-    if (!this.rosters.followed || inForce.number === 0) return receipt;
-    const roster = await this.rosters.covering(inForce, rest).catch((err: SealedError) => {
-      throw new UnboundError("stale_roster", `whether it binds is unknown, so do not make it again: ${err.reason}`, receipt);
-    });
-    try {
-      roster.parties(author, to, inForce);
-    } catch (err) {
-      throw new UnboundError("unknown_member", `it binds nobody (${(err as SealedError).reason})`, receipt);
+    for (let address = await (typeof to === "string" ? this.#addressOf(to, rest) : to); ;) {
+      ensure(rest().timeoutMs! > 0, "unavailable", "the time ran out before the trade was made");
+      const encoded = prepare(address);
+      const draft = parseDraft(this.proofs.verifier.ledger, encoded);
+      const made = { epoch: this.proofs.verifier.committees.pinnedEpoch, timeMs: Date.now() };
+      const outcome = await this.#settle(draft, rest, made).catch(pending(draft, encoded));
+      const next = outcome === "retired" && typeof to === "string" ? await this.#addressOf(to, rest) : address;
+      if (sameAddress(next, address)) return this.#answer(draft, outcome, rest);
+      address = next;
     }
-    return receipt;
   }
 
-  /** Learns the roster in force. Without a quorum it cannot, and it returns the trade's receipt instead if that is saved already. */
-  async #learnRosterOrReceipt(id: string, rest: Deadline): Promise<Receipt | undefined> {
-    const answer = await this.calls.run<RosterRef | Receipt>("proving", { ...rest(), about: id }, (service) =>
-      this.rosters.inForce(service).catch(async (err) => {
-        const receipt = err.code === "unavailable" && (await this.proofs.confirmedAt(service, id).catch(() => undefined));
-        return receipt || Promise.reject(err);
-      }),
-    );
-    if ("proof" in answer) return answer;
-    if (answer.number > 0) await this.rosters.atTip(answer, rest);
-    return undefined;
+  /** Saves a draft of any age. It runs the work by inTurn, which may fail before the work has begun. */
+  async save(encoded: Bytes, rest: Deadline, inTurn: (work: () => Promise<Outcome>) => Promise<Outcome>): Promise<Receipt> {
+    const draft = parseDraft(this.proofs.verifier.ledger, encoded);
+    const outcome = await inTurn(() => this.#settle(draft, rest)).catch(pending(draft, encoded));
+    return this.#answer(draft, outcome, rest);
   }
 
-  /** The draft was made in epoch earliest or later, so only stolen keys make a receipt of an epoch before that. */
-  async #save(encodedDraft: Bytes, earliest: number, options?: CallOptions): Promise<Receipt> {
-    const kept = Uint8Array.from(encodedDraft); // the caller may reuse its buffer meanwhile
-    const draft = parseDraft(this.proofs.verifier.ledger, kept);
+  /** Resolves a name by the newest header. It refuses the name only by a tip that it has proven. */
+  async #addressOf(name: string, rest: Deadline): Promise<Address> {
+    if (!this.rosters.followed) return this.rosters.roster!.address(name);
+    const known = this.headers.usable?.roster;
+    const card = known?.number ? (await this.rosters.atTip(known, rest)).holder(name, known.number) : undefined;
+    if (card) return card;
+    const { roster } = await this.headers.prove(rest);
+    return (await this.rosters.atTip(roster, rest)).address(name, roster.number);
+  }
+
+  async #settle(draft: Draft | FirstDraft, rest: Deadline, made?: Made): Promise<Outcome> {
+    const id = hex(tradeId(draft));
+    if (!draft.plaintext) return this.#seekFirstForm(id, rest);
+    const saved = this.rosters.followed && (await this.headers.firstOrReceipt(id, rest));
+    if (saved) return saved;
+    for (;;) {
+      const named = this.proofs.newest?.roster;
+      if (named?.number && this.rosters.followed) {
+        const roster = await this.rosters.atTip(named, rest);
+        // No split of an earlier roster can count any more, so an absence is final.
+        if ([draft.author, draft.to.sign].some((key) => roster.retired(key, named.number))) return (await this.seek(id, rest)) ?? "retired";
+      }
+      const sent = await this.send(draft, named?.number ?? 0, rest, made);
+      if (sent !== "superseded") return sent;
+    }
+  }
+
+  /** Returns a trade's receipt, or none if a quorum has denied the trade during the call. */
+  seek(id: string, rest: Deadline): Promise<Receipt | undefined> {
+    return this.calls.run("listing", { ...rest(), about: id }, (service) => this.proofs.confirmedAt(service, id));
+  }
+
+  /** An absence is final only if dealers of version 4 sign it, since no earlier epoch can then save the draft. */
+  #seekFirstForm(id: string, rest: Deadline): Promise<Outcome> {
+    return this.calls.run("listing", { ...rest(), about: id }, async (service) => {
+      const closed = this.proofs.takesKeyed;
+      const receipt = await this.proofs.confirmedAt(service, id);
+      if (!receipt && closed !== this.proofs.takesKeyed) throw AGAIN;
+      return receipt ?? (closed ? "expired" : "old_ledger");
+    });
+  }
+
+  /**
+   * Sends a draft, to count under the roster of this number. The receipt is of whichever trade has the draft's ID.
+   */
+  send(draft: Draft, roster: number, rest: Deadline, made?: Made): Promise<Sent> {
+    const { proofs } = this;
     const id = hex(tradeId(draft));
     const splits = new Map<number, Bytes>();
-    const rest = deadlineOf(options);
-    let provenAt = performance.now();
+    const superseded = () => (proofs.newest?.roster.number ?? 0) > roster;
 
-    // Our splits are sound, so bad_share is a lie or bad luck, and no refusal.
-    const saving = this.calls.run("saving", { ...options, refusal: "malformed", throttles: true }, async (service, gateway, turnedAway) => {
-      // Keys may be retired while the call waits. One that is only slow asks seldom, so as to add no load.
-      if (
-        this.rosters.roster &&
-        this.rosters.followed &&
-        performance.now() - provenAt > (turnedAway ? MAX_PROOF_AGE_IN_OUTAGE_MS : MAX_PROOF_AGE_MS)
-      ) {
-        const inForce = await this.rosters.inForce(service);
-        if (inForce.number > 0) await this.rosters.atTip(inForce, rest);
-        provenAt = performance.now();
-      }
-      if (this.rosters.retired(draft.author, draft.to)) return { receipt: await this.proofs.confirmedAt(service, id) };
-      const { epoch, vault, seats } = this.proofs.verifier.latest;
+    const attempt = async (service: Service, gateway: Gateway): Promise<Sent> => {
+      if (!proofs.takesKeyed) await this.rosters.tip(service); // a gateway may be hiding the committee that does
+      if (!proofs.takesKeyed) return "old_ledger";
+      if (superseded()) return "superseded";
+      const { epoch, vault, seats } = proofs.verifier.latest;
       if (!splits.has(epoch)) {
         const deliveryKeys = seats.map((seat) => seat.delivery);
-        splits.set(epoch, checkedSplit(this.proofs.verifier.scope(epoch), vault[0], deliveryKeys, draft));
+        splits.set(epoch, checkedSplit(proofs.verifier.scope(epoch), roster, vault[0], deliveryKeys, draft));
       }
       const sent = performance.now();
       const worthWaiting = () => this.calls.failover.saving.slowEverywhere(gateway, sent);
-      const response = await service.submit({ split: splits.get(epoch), hintedEpoch: BigInt(this.proofs.hints.epoch) }, worthWaiting);
+      const response = await service.submit({ split: splits.get(epoch), hintedEpoch: BigInt(proofs.hints.epoch) }, worthWaiting);
       if (response.completion.length > 0) {
-        await this.proofs.complete(service, response.completion);
+        await proofs.complete(service, response.completion);
         throw new SealedError("stale_epoch", "the epoch has closed; split the trade again");
       }
-      this.proofs.hints.heed(response.hintWithinMs, (signal) => this.calls.service(gateway, signal));
-      const receipt = await this.proofs.receipt(service, id, response.receipt);
-      ensure(receipt.epoch >= earliest, "bad_receipt", `the receipt is of epoch ${receipt.epoch}, which ended before the trade was made`);
-      await this.proofs.confirm(service, headerOf(receipt), Math.min(...splits.keys()));
-      return { receipt };
+      if (response.staleRoster.length > 0) {
+        await proofs.sealedHeader(service, response.staleRoster);
+        ensure(superseded(), "bad_block", "the gateway calls the split's roster stale, and shows no later one");
+        return "superseded";
+      }
+      proofs.hints.heed(response.hintWithinMs, (signal) => this.calls.service(gateway, signal));
+      const receipt = await proofs.receipt(service, id, response.receipt);
+      const isNew = made && equal(parseProof(receipt.proof).commitment.R, draft.R);
+      // Only stolen keys make such a receipt.
+      ensure(
+        !isNew || receipt.epoch >= made.epoch,
+        "bad_receipt",
+        `the receipt is of epoch ${receipt.epoch}, which ended before the trade was made`,
+      );
+      await proofs.confirm(service, headerOf(receipt), Math.min(...splits.keys()));
+      if (isNew) proofs.clock.sawNew(receipt.time.getTime(), made.timeMs);
+      return receipt;
+    };
+    // Our splits are sound, so bad_share is a lie or bad luck, and no refusal.
+    return this.calls.run("saving", { ...rest(), refusal: "malformed", throttles: true }, (service, gateway) =>
+      attempt(service, gateway).catch((err) => (made ? Promise.reject(err) : proofs.savedDespite(err, service, id))),
+    );
+  }
+
+  /** Returns the receipt if its trade is the draft, and binds both parties under the roster in force at its block. */
+  async #answer(draft: Draft | FirstDraft, outcome: Outcome, rest: Deadline): Promise<Receipt> {
+    const id = hex(tradeId(draft));
+    if (outcome === "old_ledger") throw oldLedger();
+    ensure(
+      outcome !== "retired",
+      "unknown_member",
+      `the keys of a party have been retired, so trade ${id} cannot be saved; prepare it again`,
+    );
+    ensure(
+      outcome !== "expired",
+      "expired_draft",
+      `trade ${id} was drafted before version 4, and can no longer be saved; prepare it again`,
+    );
+    const { header, commitment } = parseProof(outcome.proof);
+    if (!equal(commitment.R, draft.R)) throw new FinalError("replayed", "another draft has taken its ID", outcome);
+    if (!this.rosters.followed || header.roster.number === 0) return outcome;
+    const roster = await this.rosters.covering(header.roster, rest).catch((err: SealedError) => {
+      throw new UnboundError("stale_roster", `whether it binds is unknown, so do not make it again: ${err.reason}`, outcome);
     });
-    const { receipt } = await saving.catch((err: SealedError) => {
-      throw new PendingError(err, id, kept);
-    });
-    ensure(receipt, "unknown_member", `the keys of a party were retired before trade ${id} was saved, so it cannot bind; prepare it again`);
-    return receipt;
+    const verdict = roster.verdict({ ...draft, roster: header.roster });
+    if (typeof verdict === "string") throw new UnboundError("unknown_member", `it binds nobody (${verdict})`, outcome);
+    return outcome;
   }
 }
+
+/** Whatever a call fails with, a gateway that has seen a split of the draft can save it, in this call or from an earlier one. */
+const pending = (draft: Draft | FirstDraft, encoded: Bytes) => (err: SealedError) =>
+  Promise.reject(new PendingError(err, hex(tradeId(draft)), encoded));

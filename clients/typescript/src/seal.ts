@@ -2,7 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { quorum, verify } from "./group.js";
-import { type Bytes, type Decoder, ensure, H, hex, join, range, u64, u8, utf8 } from "./wire.js";
+import { type Bytes, decode, type Decoder, ensure, equal, H, hex, join, range, u32, u64, u8, utf8 } from "./wire.js";
 
 export const readSeal = (d: Decoder) =>
   d.keep(() => ({
@@ -16,6 +16,19 @@ export const readSeal = (d: Decoder) =>
   }));
 
 export type Seal = ReturnType<typeof readSeal>;
+
+/** The size of a seal up to its signatures. It ends with their number, in four bytes. */
+const SEAL_HEAD_BYTES = 4 + 5 * 32 + 4 + 32 + 8 + 4;
+
+/** Returns the seal with which some bytes end. It verifies nothing. */
+export function lastSeal(data: Bytes): Seal {
+  const head = (count: number) => data.subarray(-SEAL_HEAD_BYTES - 64 * count, data.length - 64 * count);
+  const count = range(65).find(
+    (count) => equal(head(count).subarray(-4), u32(count)) && readSeats(head(count).subarray(-12, -4)).length === count,
+  );
+  ensure(count, "bad_block", "the block does not end with a seal");
+  return decode(data.subarray(-SEAL_HEAD_BYTES - 64 * count), readSeal);
+}
 
 const readSeats = (bits: Bytes) => range(64).filter((seat) => (bits[7 - (seat >> 3)] >> (seat & 7)) & 1);
 const leaf = (...x: Bytes[]) => sha256(join(u8(0), ...x));

@@ -1,165 +1,99 @@
-// Drafting a trade, splitting it, checking a share and opening the trade.
-// The names are those of docs/spec/sharing.md.
+// Splitting a draft, opening the trade and checking a share. The names are those of docs/spec/sharing.md.
 
 import { gcm } from "@noble/ciphers/aes.js";
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
+import { ciphertextSize, classOf, type Commitment, commitmentBytes, commitmentDigest, type Form, type Front } from "./commitment.js";
+import { frontBytes, pieceSize, readCommitment, type Scope, tradeId } from "./commitment.js";
+import { type Draft, KEYED_FORMAT, partyTags, pointSecret, readFirstPlaintext, readPlaintext, signedDigest, type Trade } from "./draft.js";
 import { encodeRows } from "./erasure.js";
-import { Fn, G, Hs, parseKey, parsePoint, parseScalar, type Point, scalarBytes, scalarOfHash } from "./group.js";
-import { digits, integer, listOf, object, parseStrictly } from "./json.js";
+import { Fn, G, Hs, Hs4, IDENTITY, parseKey, parsePoint, parseScalar, type Point, scalarBytes, scalarOfHash } from "./group.js";
 import { threshold, times, validSeats, valueAt, verify } from "./group.js";
-import { type Bytes, bytes, checking, copyOf, decode, Decoder, ensure, equal, H, isZero, join, list, pathRoot } from "./wire.js";
-import { range, treeRoot, u32, u64, u8, unhex, VERSION } from "./wire.js";
+import { digits, integer, listOf, object, omitted, parseStrictly } from "./json.js";
+import { type Access, firstCounterpartyKey, orderSecret, readerTag, Role, serialOf } from "./keys.js";
+import { type Bytes, bytes, checking, decode, Decoder, ensure, equal, H, H4, isZero, join, list, pathRoot } from "./wire.js";
+import { range, treeRoot, u32, u64, u8, unhex } from "./wire.js";
 
-const CAPACITIES = [256, 512, 1024, 2048, 3072, 4096, 6144, 8192, 12288, 16384, 24576, 32768, 49152, 65536];
-const OVERHEAD = 224;
 const GCM_NONCE = 12;
 const GCM_TAG = 16;
+/** The nonce, U and the three wraps, which come before what is encrypted. */
+const PREAMBLE = GCM_NONCE + 32 + 3 * 32;
 
-const classOf = (body: Bytes) => (body.length ? CAPACITIES.findIndex((capacity) => body.length <= capacity) : -1);
-
-/** NaN for a class that does not exist. */
-export const pieceSize = (sizeClass: number, n: number) => 8 * Math.ceil((CAPACITIES[sizeClass] + OVERHEAD) / (8 * threshold(n)));
-
-/** What the shares and batches of an epoch are bound to. */
-export interface Scope {
-  ledger: Bytes;
-  epoch: number;
-  seats: number;
+/** The public keys under which an epoch's trades are encrypted. */
+export interface Vault {
+  X: Point;
+  /** The audit key. */
+  S: Point;
 }
 
-/** A member's public keys. */
-export interface Address {
-  sign: Bytes;
-  read: Bytes;
-}
+/** Takes a committee's vault key. No version of the protocol decrees an audit key yet, so that is the identity. */
+export const vaultOf = (key: Bytes): Vault => ({ X: parsePoint(key) ?? IDENTITY, S: IDENTITY });
 
-export interface Trade {
-  /** The key that signed it. */
-  author: Bytes;
-  /** The counterparty, as the author named it. */
-  to: Address;
-  body: Bytes;
-}
-
-/** The part of a commitment that is the same in every epoch. */
-interface Front {
-  birth: number;
-  sizeClass: number;
-  R: Bytes;
-  tags: Bytes[];
-}
-
-export type Commitment = ReturnType<typeof readCommitment>;
-
-export const readCommitment = (d: Decoder) =>
-  d.keep(() => ({ birth: d.u32(), sizeClass: d.u8(), R: d.hash(), tags: [d.fixed(16), d.fixed(16)], binding: d.hash() }));
-
-const frontBytes = (m: Front) => join(u32(m.birth), u8(m.sizeClass), m.R, ...m.tags);
-const readerTag = (R: Bytes, slot: number, p: bigint) => H("reader-tag", R, u8(slot), times(p, G)).subarray(0, 16);
+const xor = (a: Bytes, b: Bytes) => a.map((byte, k) => byte ^ b[k]);
 const leaf = (seat: number, digest: Bytes, piece: Bytes) => H("leaf", u8(seat), digest, piece);
-const cipher = (m: Front, shared: Bytes, nonce: Bytes) => gcm(H("trade-key", shared, tradeId(m)), nonce);
-const signed = (ledger: Bytes, m: Front, to: Address, body: Bytes) =>
-  H("trade-signature", ledger, tradeId(m), ...m.tags, to.sign, to.read, body);
+const bind = (T: Bytes, K: Bytes | undefined, root: Bytes) => (K ? H4("binding", T, K, root) : H("binding", T, root));
+const challenge = ({ ledger, epoch }: Scope, m: Front, T: Bytes, K: Bytes) =>
+  Hs4("order-challenge", ledger, u64(epoch), frontBytes(m), T, K);
+const cipher = (m: Front, u: bigint, nonce: Bytes) => gcm(H4("trade-key", scalarBytes(u), tradeId(m)), nonce);
 
-export const tradeId = (m: Front) => join(u32(m.birth), H("trade-id", m.R).subarray(0, 16));
-export const commitmentDigest = (scope: Scope, commitment: Bytes) => H("commitment", scope.ledger, u64(scope.epoch), commitment);
+/** Hides u from all but one reader. The point is u times that reader's key, and shared is r·X. */
+const wrapPad = (m: Front, role: Role, shared: Bytes, point: Bytes, U: Bytes) => H4("trade-wrap", u8(role), shared, point, U, tradeId(m));
 
-const readPlaintext = (d: Decoder) =>
-  d.keep(() => ({
-    r: parseScalar(d.hash()),
-    author: d.hash(),
-    to: { sign: d.hash(), read: d.hash() },
-    signature: d.fixed(64),
-    body: d.bytes(),
-  }));
-
-/** A member's secrets. */
-export class Keys {
-  readonly address: Address;
-  readonly #seed: Bytes;
-
-  constructor(seed: Bytes) {
-    this.#seed = copyOf(seed, "a member's seed", "bad_config");
-    ensure(seed.length === 32, "bad_config", "a member's seed has 32 bytes");
-    this.address = { sign: ed25519.getPublicKey(H("member-signing", seed)), read: times(Hs("member-reading", seed), G) };
-  }
-
-  sign(digest: Bytes): Bytes {
-    return ed25519.sign(digest, H("member-signing", this.#seed));
-  }
-
-  /** The key to read a trade with: the author's or the counterparty's, or else that of the member's grants. */
-  readerKey({ R, tags }: Front): bigint {
-    const asAuthor = Hs("author-key", this.#seed, R);
-    if (equal(readerTag(R, 0, asAuthor), tags[0])) return asAuthor;
-    const asCounterparty = Hs("counterparty-key", times(Hs("member-reading", this.#seed), parseKey(R) ?? G), R);
-    return equal(readerTag(R, 1, asCounterparty), tags[1]) ? asCounterparty : this.grantKey();
-  }
-
-  grantKey(): bigint {
-    return Hs("member-grant", this.#seed);
-  }
-
-  /** Signs a trade and gives it its ID. A draft is as secret as its trade. */
-  draft(ledger: Bytes, to: Address, body: Bytes, unixSeconds = Date.now() / 1000, nonce: Bytes = randomBytes(32)): Bytes {
-    const [B, sizeClass, birth] = [parseKey(to.read), classOf(body), Math.floor(unixSeconds / 8)];
-    ensure(B && to.sign.length === 32, "malformed", "the counterparty's address holds an unusable key");
-    ensure(sizeClass >= 0, body.length ? "too_large" : "malformed", `a trade has 1 to ${CAPACITIES.at(-1)} bytes`);
-    const r = Hs("trade-secret", this.#seed, nonce, ledger, u64(birth), to.sign, to.read, body);
-    const R = times(r, G);
-    const tags = [Hs("author-key", this.#seed, R), Hs("counterparty-key", times(r, B), R)].map((p, slot) => readerTag(R, slot, p));
-    const signature = this.sign(signed(ledger, { birth, sizeClass, R, tags }, to, body));
-    return join(VERSION, u32(birth), R, ...tags, scalarBytes(r), this.address.sign, to.sign, to.read, signature, bytes(body));
-  }
+/** Returns U and the wraps for the readers that have these keys. */
+function wraps(m: Front, u: bigint, shared: Bytes, readers: Point[]): Bytes {
+  const U = times(u, G);
+  return join(U, ...readers.map((P, role) => xor(scalarBytes(u), wrapPad(m, role, shared, times(u, P), U))));
 }
 
-export type Draft = ReturnType<typeof parseDraft>;
-
-/** Refuses a draft that is damaged, or of another ledger. It would get a receipt, and nobody could read it. It keeps a copy of data. */
-export const parseDraft = (ledger: Bytes, data: Bytes) =>
-  decode(Uint8Array.from(data), (d) => {
-    d.version();
-    const head = { birth: d.u32(), R: d.hash(), tags: [d.fixed(16), d.fixed(16)] };
-    const { r, author, to, signature, body, encoded } = readPlaintext(d);
-    const front = { ...head, sizeClass: classOf(body) };
-    ensure(r && equal(times(r, G), front.R) && front.sizeClass >= 0, "malformed", "not a draft of a trade");
-    ensure(verify(author, signed(ledger, front, to, body), signature), "malformed", "the draft is damaged, or of another ledger");
-    return { ...front, r, author, to, plaintext: encoded };
-  });
-
-/** The half of a split that a reader can redo. If it gives the binding, the commitment vouches for C. */
-export function deal({ ledger, epoch, seats: n }: Scope, m: Front, r: bigint, C: Bytes) {
+/** The half of a split that a reader can redo. If it gives the binding, the commitment vouches for C. The keyed form takes kappa. */
+export function deal(scope: Scope, m: Front & Form, r: bigint, C: Bytes, kappa?: Bytes) {
+  const { ledger, epoch, seats: n } = scope;
   const t = threshold(n);
-  const seed = H("split-seed", scalarBytes(r), ledger, u64(epoch), u8(n), frontBytes(m), C);
+  const seed = kappa
+    ? H4("split-seed", scalarBytes(r), ledger, u64(epoch), u64(m.roster), u8(n), frontBytes(m), C)
+    : H("split-seed", scalarBytes(r), ledger, u64(epoch), u8(n), frontBytes(m), C);
   const a = range(2 * t).map((k) => (k ? Hs("coefficient", seed, u8(k)) : r));
   const [f, g] = [a.slice(0, t), a.slice(t)];
+  const T = times(g[0], G);
+  let K: Bytes | undefined;
+  if (kappa) {
+    const k = orderSecret({ birth: m.birth, kappa });
+    K = times(k, G);
+    g[0] = Fn.create(g[0] + challenge(scope, m, T, K) * k);
+  }
   const keyShares = range(n).map((seat) => scalarBytes(valueAt(f, seat + 1)));
   const digests = keyShares.map((share, seat) => H("key-share", share, scalarBytes(valueAt(g, seat + 1))));
-  const T = times(g[0], G);
-  const binding = H("binding", T, treeRoot(encodeRows(n, C).map((piece, seat) => leaf(seat, digests[seat], piece))));
-  return { f, g, T, keyShares, digests, binding };
+  const binding = bind(T, K, treeRoot(encodeRows(n, C).map((piece, seat) => leaf(seat, digests[seat], piece))));
+  return { f, g, T, K, keyShares, digests, binding };
 }
 
 /**
- * Splits a draft for one committee. A seat that has no delivery key is given as zeros.
+ * Splits a draft for one committee, to count under one roster. A seat that has no delivery key is given as zeros.
  * Every split needs a new salt: if the same one is computed twice, one flipped bit in either run reveals r.
  */
-export function split(scope: Scope, X: Point, deliveryKeys: Bytes[], draft: Draft, salt: Bytes = randomBytes(32)): Bytes {
-  const { r } = draft;
-  const padded = new Uint8Array(threshold(scope.seats) * pieceSize(draft.sizeClass, scope.seats) - GCM_NONCE - GCM_TAG);
+export function split(
+  scope: Scope,
+  roster: number,
+  { X, S }: Vault,
+  deliveryKeys: Bytes[],
+  draft: Draft,
+  salt: Bytes = randomBytes(32),
+): Bytes {
+  const [{ u, r }, m] = [draft, { ...draft, keyed: true, roster }];
+  const padded = new Uint8Array(ciphertextSize(m, m.sizeClass, scope.seats) - PREAMBLE - GCM_TAG);
   padded.set(draft.plaintext);
   const nonce = H("trade-nonce", salt, padded).subarray(0, GCM_NONCE);
-  const C = join(nonce, cipher(draft, times(r, X), nonce).encrypt(padded));
-  const { f, g, T, keyShares, digests, binding } = deal(scope, draft, r, C);
-  const commitment = join(frontBytes(draft), binding);
+  const parties = [draft.authorRead, draft.to.read].map((key) => parsePoint(key) ?? IDENTITY);
+  const C = join(nonce, wraps(m, u, times(r, X), [...parties, S]), cipher(m, u, nonce).encrypt(padded));
+  const { f, g, T, K, keyShares, digests, binding } = deal(scope, m, r, C, draft.kappa);
+  const commitment = { ...m, binding };
   const D = commitmentDigest(scope, commitment);
   const z = g.map((a, k) => scalarBytes(Fn.create(a + scalarOfHash(D) * f[k])));
   const sealed = deliveryKeys.map((key, seat) => {
     const Y = parseKey(key);
-    return Y ? H("pad", times(r, Y), D, u8(seat), key).map((pad, k) => pad ^ keyShares[seat][k]) : new Uint8Array(32);
+    return Y ? xor(H("pad", times(r, Y), D, u8(seat), key), keyShares[seat]) : new Uint8Array(32);
   });
-  return join(VERSION, u64(scope.epoch), commitment, T, list(z), bytes(C), list(digests), list(sealed));
+  const head = join(u8(KEYED_FORMAT), u64(scope.epoch), u64(roster), commitmentBytes(commitment), T, K!);
+  return join(head, list(z), bytes(C), list(digests), list(sealed));
 }
 
 export interface Opening {
@@ -172,40 +106,81 @@ export interface Opening {
 }
 
 /**
- * The one rule by which a trade is judged. It opens C with shared = r·X, redoes the split, and checks that the named counterparty
+ * The one rule by which a trade is judged. It opens C with shared = r·X, redoes the split, and checks that every reader
  * can read the trade and that the author signed it. Without a trade in the result it is malformed, if the point and C were right.
  */
-export function open(scope: Scope, X: Point, m: Front & { binding: Bytes }, shared: Bytes, C: Bytes): Opening | undefined {
-  let inside, padding;
+export function open(scope: Scope, vault: Vault, m: Commitment, shared: Bytes, C: Bytes, as: Omit<Access, "key">): Opening | undefined {
+  if (!m.keyed) return openFirstForm(scope, vault, m, shared, C);
+  const u = unwrap(m, shared, C, as);
+  return u ? openWith(u, scope, vault, m, shared, C) : undefined;
+}
+
+function unwrap(m: Commitment, shared: Bytes, C: Bytes, { role, secret }: Omit<Access, "key">): bigint | undefined {
+  if (C.length < PREAMBLE) return undefined;
+  const word = (k: number) => C.subarray(GCM_NONCE + 32 * k, GCM_NONCE + 32 * (k + 1));
+  const U = parseKey(word(0));
+  return U && parseScalar(xor(word(1 + role), wrapPad(m, role, shared, times(secret, U), word(0))));
+}
+
+/** Decrypts a plaintext, if its body belongs to the class and only zeros follow that. */
+function unpad<T extends { body: Bytes }>(m: Front, decrypt: () => Bytes, read: (d: Decoder) => T): T | undefined {
   try {
-    const d = new Decoder(cipher(m, shared, C.subarray(0, GCM_NONCE)).decrypt(C.subarray(GCM_NONCE)));
-    [inside, padding] = [readPlaintext(d), d.rest()];
+    const d = new Decoder(decrypt());
+    const inside = read(d);
+    return classOf(inside.body) === m.sizeClass && isZero(d.rest()) ? inside : undefined;
   } catch {
     return undefined;
   }
-  const { r, author, to, signature, body } = inside;
-  if (!r || classOf(body) !== m.sizeClass || !isZero(padding) || !equal(times(r, G), m.R) || !equal(times(r, X), shared)) return undefined;
-  if (C.length !== threshold(scope.seats) * pieceSize(m.sizeClass, scope.seats)) return { r };
+}
+
+/** An author could encrypt under some other point than r·X, for lying dealers to steer a reader to. */
+const isSecretOf = (r: bigint, m: Front, X: Point, shared: Bytes) => equal(times(r, G), m.R) && equal(times(r, X), shared);
+
+function openWith(u: bigint, scope: Scope, { X, S }: Vault, m: Commitment, shared: Bytes, C: Bytes): Opening | undefined {
+  const r = pointSecret(u);
+  if (!isSecretOf(r, m, X, shared)) return undefined;
+  const inside = unpad(m, () => cipher(m, u, C.subarray(0, GCM_NONCE)).decrypt(C.subarray(PREAMBLE)), readPlaintext);
+  if (!inside || C.length !== ciphertextSize(m, m.sizeClass, scope.seats)) return { r };
+  const { author, authorRead, to, body, kappa, signature } = inside;
+  const { binding, keyShares, K } = deal(scope, m, r, C, kappa);
+  if (!equal(binding, m.binding) || !equal(serialOf(m.birth, K!), m.serial!)) return { r };
+
+  const [trade, readKeys] = [{ author, authorRead, to, body }, [authorRead, to.read]];
+  const tags = partyTags(r, m.R, tradeId(m), readKeys);
+  const findable = tags && equal(join(...tags), join(...m.tags));
+  const readable = findable && equal(wraps(m, u, shared, [...readKeys.map((key) => parseKey(key)!), S]), C.subarray(GCM_NONCE, PREAMBLE));
+  const stands = readable && verify(author, signedDigest(scope.ledger, m, trade), signature);
+  return { r, keyShares, trade: stands ? trade : undefined };
+}
+
+/** In the first form r·X alone gives the key, and only the counterparty's tag can be checked. */
+function openFirstForm(scope: Scope, { X }: Vault, m: Commitment, shared: Bytes, C: Bytes): Opening | undefined {
+  const decrypt = () => gcm(H("trade-key", shared, tradeId(m)), C.subarray(0, GCM_NONCE)).decrypt(C.subarray(GCM_NONCE));
+  const inside = unpad(m, decrypt, readFirstPlaintext);
+  if (!inside?.r || !isSecretOf(inside.r, m, X, shared)) return undefined;
+  const { r, author, to, body, signature } = inside;
+  if (C.length !== ciphertextSize(m, m.sizeClass, scope.seats)) return { r };
   const { binding, keyShares } = deal(scope, m, r, C);
   if (!equal(binding, m.binding)) return { r };
 
-  const B = parseKey(to.read);
-  const readable = B && equal(readerTag(m.R, 1, Hs("counterparty-key", times(r, B), m.R)), m.tags[1]);
-  const stands = readable && verify(author, signed(scope.ledger, m, to, body), signature);
-  return { r, keyShares, trade: stands ? { author, to, body } : undefined };
+  const [trade, B] = [{ author, to, body }, parseKey(to.read)];
+  const readable = B && equal(readerTag(m.R, Role.Counterparty, firstCounterpartyKey(times(r, B), m.R)), m.tags[Role.Counterparty]);
+  const stands = readable && verify(author, signedDigest(scope.ledger, m, trade), signature);
+  return { r, keyShares, trade: stands ? trade : undefined };
 }
 
 /**
  * Like split, but it opens the result as a reader would, and tries once more if that fails. Dealers cannot see that
  * a split is junk, so one that this machine miscomputed would get a receipt and use up the trade's ID.
  */
-export function checkedSplit(scope: Scope, vaultKey: Bytes, deliveryKeys: Bytes[], draft: Draft): Bytes {
+export function checkedSplit(scope: Scope, roster: number, vaultKey: Bytes, deliveryKeys: Bytes[], draft: Draft): Bytes {
   for (let tries = 1; ; tries++) {
-    const encoded = split(scope, parseKey(vaultKey)!, deliveryKeys, draft);
+    const encoded = split(scope, roster, vaultOf(vaultKey), deliveryKeys, draft);
     const d = new Decoder(encoded);
-    const [, , commitment, , , C] = [d.version(), d.u64(), readCommitment(d), d.hash(), d.list(64, d.hash), d.bytes()];
-    const X = parseKey(vaultKey)!; // decoded again, so that a fault in the first copy shows
-    if (open(scope, X, commitment, times(draft.r, X), C)?.trade) return encoded;
+    const [, , named] = [d.u8(), d.u64(), d.u64()];
+    const [commitment, , , , C] = [readCommitment(d, { keyed: true, roster: named }), d.hash(), d.hash(), d.list(64, d.hash), d.bytes()];
+    const vault = vaultOf(vaultKey); // decoded again, so that a fault in the first copy shows
+    if (openWith(draft.u, scope, vault, commitment, times(draft.r, vault.X), C)?.trade) return encoded;
     ensure(
       tries < 2,
       "malformed",
@@ -217,8 +192,17 @@ export function checkedSplit(scope: Scope, vaultKey: Bytes, deliveryKeys: Bytes[
 const word = digits(32);
 const shareShape = object({
   scope: object({ ledger: word, epoch: integer, seats: integer }),
-  commitment: object({ birth: integer, class: integer, r: word, readers: listOf(digits()), binding: word }),
+  commitment: object({
+    roster: omitted(integer, 0),
+    birth: integer,
+    class: integer,
+    r: word,
+    readers: listOf(digits()),
+    serial: omitted(digits(16), ""),
+    binding: word,
+  }),
   t: word,
+  k: omitted(word, ""),
   proof: listOf(word),
   seat: integer,
   key_share: word,
@@ -230,21 +214,31 @@ const shareShape = object({
 export function checkShare(json: string): void {
   const step = (holds: unknown, reason: string) => ensure(holds, "bad_share", reason);
   checking("bad_share", () => {
-    const { scope, commitment: c, t, proof, seat, key_share, piece, path } = parseStrictly(json, shareShape);
-    const encoded = join(u32(c.birth), u8(c.class), ...[c.r, ...c.readers, c.binding].map(unhex));
-    const m = decode(encoded, readCommitment);
+    const { scope: given, commitment: c, t, k, proof, seat, key_share, piece, path } = parseStrictly(json, shareShape);
+    const [scope, keyed] = [{ ...given, ledger: unhex(given.ledger) }, c.serial !== ""];
+    step(keyed ? k !== "" : k === "" && c.roster === 0, "the share has parts of both forms");
+    const encoded = join(u32(c.birth), u8(c.class), ...[c.r, ...c.readers, c.serial, c.binding].map(unhex));
+    const m = decode(encoded, (d) => readCommitment(d, { keyed, roster: c.roster }));
     step(m.birth === c.birth && m.sizeClass === c.class, "the commitment is out of range");
     const z = proof.map((a) => parseScalar(unhex(a))) as bigint[]; // checked below
     const [f, R, T] = [parseScalar(unhex(key_share)), parseKey(m.R), parsePoint(unhex(t))];
     step(f !== undefined && z.every((a) => a !== undefined), "a scalar is out of range");
     step(validSeats(scope.seats) && Number.isInteger(seat) && 0 <= seat && seat < scope.seats, "no such seat");
     step(z.length === threshold(scope.seats), "the proof has the wrong degree");
-    step(unhex(piece).length === pieceSize(m.sizeClass, scope.seats), "the piece has the wrong size");
+    step(unhex(piece).length === pieceSize(m, m.sizeClass, scope.seats), "the piece has the wrong size");
     ensure(R && T, "bad_share", "R or T is no point");
-    const d = scalarOfHash(commitmentDigest({ ...scope, ledger: unhex(scope.ledger) }, encoded));
+    const d = scalarOfHash(commitmentDigest(scope, m));
     const digest = H("key-share", unhex(key_share), scalarBytes(Fn.create(valueAt(z, seat + 1) - d * f!)));
     const root = pathRoot(leaf(seat, digest, unhex(piece)), path.map(unhex), seat, scope.seats);
-    step(root.length && equal(H("binding", unhex(t), root), m.binding), "the share does not give the binding");
-    step(G.multiplyUnsafe(z[0]).equals(T.add(R.multiplyUnsafe(d))), "the schnorr proof of r fails");
+    step(root.length && equal(bind(unhex(t), keyed ? unhex(k) : undefined, root), m.binding), "the share does not give the binding");
+    const blind = keyed ? T.add(orderTerm(scope, m, unhex(t), unhex(k))) : T;
+    step(G.multiplyUnsafe(z[0]).equals(blind.add(R.multiplyUnsafe(d))), "the schnorr proof of r fails");
   });
+}
+
+/** Returns e·K, by which a share proves that its author holds the key of the trade's ID. */
+function orderTerm(scope: Scope, m: Commitment, T: Bytes, K: Bytes): Point {
+  const point = parseKey(K);
+  ensure(point && equal(serialOf(m.birth, K), m.serial!), "bad_share", "K is no key, or does not give the serial");
+  return point.multiplyUnsafe(challenge(scope, m, T, K));
 }

@@ -118,11 +118,15 @@ export class Decoder {
   }
 }
 
-/** SHA-256 under a label. */
-export function H(name: string, ...parts: Bytes[]): Bytes {
-  const label = utf8ToBytes(`sealed/1/${name}`);
+function labelled(name: string, parts: Bytes[]): Bytes {
+  const label = utf8ToBytes(name);
   return parts.reduce((h, part) => h.update(part), sha256.create().update(u8(label.length)).update(label)).digest();
 }
+
+/** SHA-256 under a label. */
+export const H = (name: string, ...parts: Bytes[]) => labelled(`sealed/1/${name}`, parts);
+/** The same under a label that came with version 4 of the protocol. */
+export const H4 = (name: string, ...parts: Bytes[]) => labelled(`sealed/4/${name}`, parts);
 
 export function treeRoot(level: Bytes[]): Bytes {
   if (level.length === 1) return level[0];

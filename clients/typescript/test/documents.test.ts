@@ -10,7 +10,7 @@ import { parseGenesis } from "../src/genesis.js";
 import { Member } from "../src/member.js";
 import { openProfile } from "../src/node.js";
 import { Roster } from "../src/roster.js";
-import { type Address, Keys } from "../src/share.js";
+import { type Address, Keys } from "../src/keys.js";
 import { H, hex, type SealedError, unhex, utf8 } from "../src/wire.js";
 
 const vectors = (name: string) =>
@@ -35,7 +35,8 @@ for (const [document, list, parse] of [
 for (const v of vectors("parties")) {
   test(`parties: ${v.name}`, () => {
     const inForce = { number: v.in_force.number, digest: unhex(v.in_force.digest) };
-    const judge = () => roster.parties(unhex(v.author), { sign: unhex(v.to.sign), read: unhex(v.to.read) }, inForce);
+    const judge = () =>
+      roster.parties({ author: unhex(v.author), to: { sign: unhex(v.to.sign), read: unhex(v.to.read) }, roster: inForce });
     if (v.verdict.includes(" ")) assert.equal(Object.values(judge()).join(" "), v.verdict);
     else assert.throws(judge, (err: SealedError) => err.code === v.verdict || err.reason === v.verdict);
   });

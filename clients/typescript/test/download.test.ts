@@ -10,7 +10,7 @@ import type { Genesis } from "../src/genesis.js";
 import { encodeGatewaysAndPin, encodeLog, headDigest, LogSum, PIECE_BYTES, pieceHash } from "../src/log.js";
 import type { Roster } from "../src/roster.js";
 import type { RosterFile } from "../src/rosterfile.js";
-import { Keys } from "../src/share.js";
+import { Keys } from "../src/keys.js";
 import { type Bytes, bytes, hex, join, list, range, SealedError, treeRoot, u32, u64, u8 } from "../src/wire.js";
 
 // A page is the unit in which the link's speed, the liars and the limits are given.

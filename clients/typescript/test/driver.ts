@@ -2,7 +2,7 @@
 
 import { existsSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { type Member, PendingError, SealedError, verifyReceipt } from "../src/index.js";
+import { FinalError, type Member, PendingError, SealedError, verifyReceipt } from "../src/index.js";
 import { openProfile } from "../src/node.js";
 
 const members = new Map<string, Member>();
@@ -10,7 +10,7 @@ let lastRead: Awaited<ReturnType<Member["read"]>>;
 const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
 const decode = (text: string) => Buffer.from(text, "base64");
 
-async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, id, receipt, ...options }: any): Promise<object> {
+async function perform({ profile, patienceMs, noRoster, verb, key, to, body, draft, id, receipt, ...options }: any): Promise<object> {
   const member =
     members.get(profile) ?? openProfile(profile, { patienceMs, ...(noRoster && { roster: undefined, fetchedRoster: undefined }) });
   members.set(profile, member);
@@ -19,6 +19,15 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
       return { draft: encode(member.prepare(to, decode(body))) };
     case "submit":
       return { receipt: await member.submit(to, decode(body), options) };
+    case "newKey":
+      return { key: member.newKey() };
+    case "orderId":
+      return { id: member.orderId(key ?? "") };
+    case "place":
+      const placed = await member.place({ key, to, body: decode(body) }, options);
+      return { receipt: placed, repeated: placed.repeated };
+    case "withdraw":
+      return { receipt: await member.withdraw(key, options) };
     case "burst":
       return { receipt: (await Promise.all([...Array(8)].map(() => member.submit(to, decode(body), options))))[0] };
     case "save":
@@ -31,7 +40,7 @@ async function perform({ profile, patienceMs, noRoster, verb, to, body, draft, i
       return { receipt: verifyReceipt(readFileSync(`${profile}/genesis`, "utf8"), JSON.stringify(receipt), decode(body)) };
     case "parties":
       const saved = await member.read(id, options);
-      return (await member.rosterFor(saved, options)).parties(saved.author, saved.to, saved.roster);
+      return (await member.rosterFor(saved, options)).parties(saved);
     case "rosterOfLastRead":
       return member.rosterFor(lastRead, options).then(() => ({}));
     case "read":
@@ -46,7 +55,8 @@ for await (const line of createInterface({ input: process.stdin })) {
   const watch = stopFile && setInterval(() => existsSync(stopFile) && stop.abort(), 10);
   const reply = await perform({ ...request, signal: stopFile && stop.signal }).catch((err) => {
     if (!(err instanceof SealedError)) throw err;
-    return { code: err.code, message: err.message, draft: err instanceof PendingError ? encode(err.draft) : undefined };
+    const draft = err instanceof PendingError ? encode(err.draft) : undefined;
+    return { code: err.code, message: err.message, draft, receipt: err instanceof FinalError ? err.receipt : undefined };
   });
   clearInterval(watch);
   console.log(JSON.stringify(reply));

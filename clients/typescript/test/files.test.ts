@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { replaceFile, replaceUnless } from "../src/files.js";
 import { openProfile } from "../src/node.js";
-import { Keys } from "../src/share.js";
+import { Keys } from "../src/keys.js";
 import { H, hex, utf8 } from "../src/wire.js";
 
 const good = (name: string): string =>

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { inspect } from "node:util";
 import { Gateway } from "../src/gateway.js";
 import { PendingError } from "../src/errors.js";
-import { Keys } from "../src/share.js";
+import { Keys } from "../src/keys.js";
 import { type Bytes, hex, join, SealedError, utf8 } from "../src/wire.js";
 
 function blocksFrom(body: Bytes, status = 200, format = "proto") {

@@ -6,7 +6,7 @@ import { setImmediate as settle } from "node:timers/promises";
 import { RetryBudget } from "../src/budget.js";
 import { Failover } from "../src/failover.js";
 import { Gateway } from "../src/gateway.js";
-import { Keys } from "../src/share.js";
+import { Keys } from "../src/keys.js";
 import { range } from "../src/wire.js";
 
 const SLOWER_AT_MS = 20_000;

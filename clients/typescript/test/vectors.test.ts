@@ -1,7 +1,6 @@
 // The vectors that the Go packages keep in their testdata.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { unseal } from "../src/answer.js";
 import {
@@ -17,19 +16,14 @@ import {
 } from "../src/batch.js";
 import { Committees } from "../src/committees.js";
 import { decodeEnergy, encodeEnergy, energyValue } from "../src/energy.js";
-import { decodeRows, encodeRows } from "../src/erasure.js";
 import { parseGenesis } from "../src/genesis.js";
-import { G, parseKey, parseScalar, scalarBytes, times, verify } from "../src/group.js";
+import { parseKey, parseScalar, verify } from "../src/group.js";
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
-import { checkShare, deal, Keys, open, parseDraft, split, tradeId } from "../src/share.js";
 import { parseSummary } from "../src/summary.js";
 import { parseProof, parseRegistryProof, Verifier } from "../src/verifier.js";
-import { base64, type Bytes, decode, Decoder, H, hex, join, range, unhex } from "../src/wire.js";
-
-const vectors = (pkg: string, name: string) =>
-  JSON.parse(readFileSync(new URL(`../../../../internal/${pkg}/testdata/${name}.json`, import.meta.url), "utf8"));
-const scopeOf = (s: { ledger: string; epoch: number; seats: number }) => ({ ...s, ledger: unhex(s.ledger) });
+import { scopeOf, vectors } from "./vectors.js";
+import { base64, type Bytes, decode, H, hex, join, range, unhex } from "../src/wire.js";
 
 /** Requires that changing any one byte is refused, with this code. */
 function everyByteMatters(data: Bytes, code: string | RegExp, check: (changed: Bytes) => unknown) {
@@ -38,68 +32,6 @@ function everyByteMatters(data: Bytes, code: string | RegExp, check: (changed: B
 
 for (const v of vectors("crypto/sign", "signatures")) {
   test(`signature: ${v.name}`, () => assert.equal(verify(unhex(v.key), unhex(v.message), unhex(v.signature)), v.valid));
-}
-
-for (const { name, in: given, out } of vectors("crypto/share", "splits")) {
-  test(`split: ${name}`, () => {
-    const [author, counterparty] = [given.author_seed, given.counterparty_seed].map((seed) => new Keys(unhex(seed)));
-    const scope = scopeOf(given.scope);
-    const encoded = author.draft(scope.ledger, counterparty.address, unhex(given.body), given.unix_seconds, unhex(given.nonce));
-    const draft = parseDraft(scope.ledger, encoded);
-    assert.equal(hex(encoded), out.draft);
-    assert.equal(hex(tradeId(draft)), out.id);
-    assert.equal(hex(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft, unhex(given.salt))), out.split);
-    assert.deepEqual(
-      [author, counterparty].map((keys) => hex(scalarBytes(keys.readerKey(draft)))),
-      out.reader_keys,
-    );
-    assert.equal(hex(times(author.readerKey({ ...draft, tags: draft.tags.toReversed() }), G)), out.author_grant_key);
-
-    const lastFirst = new Map([...(out.pieces as string[]).map(unhex).entries()].reverse());
-    const ciphertext = decodeRows(scope.seats, lastFirst);
-    assert.deepEqual(encodeRows(scope.seats, ciphertext).map(hex), out.pieces);
-    assert.deepEqual(deal(scope, draft, draft.r, ciphertext).keyShares.map(hex), out.key_shares);
-  });
-}
-
-test("no two splits of a draft share a nonce or a blinding polynomial", () => {
-  const [{ in: given, out }] = vectors("crypto/share", "splits");
-  const [scope, buffer] = [scopeOf(given.scope), unhex(out.draft)];
-  const draft = parseDraft(scope.ledger, buffer);
-  const parts = (salt?: Bytes) => {
-    const d = new Decoder(split(scope, parseKey(unhex(given.vault))!, given.delivery.map(unhex), draft, salt));
-    const [, T, , C] = [d.fixed(1 + 8 + 101), d.hash(), d.list(64, d.hash), d.bytes()];
-    return { T: hex(T), nonce: hex(C.subarray(0, 12)) };
-  };
-  const [first, second] = [parts(), parts()];
-  assert.notEqual(first.T, second.T);
-  assert.notEqual(first.nonce, second.nonce);
-
-  const salt = unhex(given.salt);
-  const before = parts(salt);
-  buffer.fill(0);
-  assert.deepEqual(parts(salt), before, "the draft shares the caller's buffer");
-  draft.plaintext[draft.plaintext.length - 1] ^= 1;
-  assert.notEqual(parts(salt).nonce, before.nonce);
-});
-
-for (const { name, code, failure, share } of vectors("crypto/share", "shares")) {
-  test(`share: ${name}`, () => {
-    const check = () => checkShare(JSON.stringify(share));
-    code ? assert.throws(check, { code, message: new RegExp(failure) }) : check();
-    assert.throws(() => checkShare(JSON.stringify(share).replace("{", '{"seat":63,')), /only once/);
-  });
-}
-
-for (const v of vectors("crypto/share", "openings")) {
-  test(`opening: ${v.name}`, () => {
-    const [X, c] = [parseKey(unhex(v.vault))!, v.commitment];
-    const front = { birth: c.birth, sizeClass: c.class, R: unhex(c.r), tags: c.readers.map(unhex), binding: unhex(c.binding) };
-    for (const shared of [times(parseScalar(unhex(v.secret))!, X), unhex(v.shared)]) {
-      const trade = open(scopeOf(v.scope), X, front, shared, unhex(v.ciphertext))?.trade;
-      assert.equal(trade && hex(trade.body), v.code ? undefined : v.body);
-    }
-  });
 }
 
 for (const v of vectors("protocol/read", "answers")) {

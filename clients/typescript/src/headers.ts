@@ -1,0 +1,78 @@
+// The sealed headers that a member goes by: the newest that it has verified, and the first under each roster.
+
+import type { Calls } from "./calls.js";
+import type { Header } from "./committees.js";
+import type { Deadline } from "./deadline.js";
+import type { Proofs } from "./proofs.js";
+import type { RosterView } from "./rosterview.js";
+import type { Receipt } from "./verifier.js";
+import { ensure } from "./wire.js";
+
+export class Headers {
+  /** By a roster's number: the highest height known to be before it, and the lowest header known to be under it or a later one. */
+  readonly #bounds = new Map<number, { before: number; under: Header }>();
+
+  constructor(
+    private readonly proofs: Proofs,
+    private readonly calls: Calls,
+    private readonly rosters: RosterView,
+  ) {}
+
+  /** Returns the header of the last block. If that is dated before wantedMs, the dealers are asked for another. */
+  prove(rest: Deadline, wantedMs = 0): Promise<Header> {
+    return this.calls.run("proving", rest(), (service) => this.rosters.tip(service, wantedMs));
+  }
+
+  /**
+   * The header that a save goes by, unless the tip must be proven first. A committee that has left may have lost its keys
+   * to a thief, so the member does not wait for a roster that only a header of theirs has named.
+   */
+  get usable(): Header | undefined {
+    const { newest, verifier } = this.proofs;
+    return newest && (newest.epoch >= verifier.committees.pinnedEpoch || this.rosters.holds(newest.roster)) ? newest : undefined;
+  }
+
+  /** Gets the member a usable header. Without a quorum no tip is proven, and it returns a trade's receipt if that is saved already. */
+  async firstOrReceipt(id: string, rest: Deadline): Promise<Receipt | undefined> {
+    if (this.usable) return undefined;
+    return this.calls.run("proving", { ...rest(), about: id }, (service) =>
+      this.rosters.tip(service).then(
+        () => undefined,
+        (err) => this.proofs.savedDespite(err, service, id),
+      ),
+    );
+  }
+
+  /** Waits for a block that is dated wantedMs or later, since an idle ledger makes none unasked. */
+  async dated(wantedMs: number, rest: Deadline): Promise<void> {
+    for (let pauseMs = this.calls.patienceMs / 32; ; pauseMs = Math.min(2 * pauseMs, this.calls.patienceMs)) {
+      const { timeMs } = await this.prove(rest, wantedMs);
+      if (timeMs >= wantedMs) return;
+      const late = `the ledger's last block is dated ${new Date(timeMs).toISOString()}, and no later one has come; check this machine's clock`;
+      ensure(rest().timeoutMs! > 2 * pauseMs, "unavailable", late);
+      await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    }
+  }
+
+  /**
+   * Returns the first header that names a roster of this number or a higher one, given any that does.
+   * Every copy of a member must find the very same, so it is searched for and never estimated.
+   */
+  async firstUnder(number: number, late: Header, rest: Deadline): Promise<Header> {
+    const bounds = this.#bounds.get(number) ?? { before: 0, under: late };
+    this.#bounds.set(number, bounds); // calls that search at once, or after a failure, go on from each other's steps
+    while (bounds.under.height - bounds.before > 1) {
+      const height = Math.floor((bounds.before + bounds.under.height) / 2);
+      const header = await this.calls.run("listing", rest(), (service) => this.proofs.headerAt(service, height));
+      if (header.roster.number < number) bounds.before = Math.max(bounds.before, height);
+      else if (height < bounds.under.height) bounds.under = header;
+    }
+    return bounds.under;
+  }
+
+  /** Returns the version of the protocol under which a block was sealed. */
+  async versionAt({ epoch }: Header, rest: Deadline): Promise<number> {
+    const { summary } = await this.calls.run("listing", rest(), (service) => this.proofs.committee(service, Math.max(epoch, 1)));
+    return summary!.version;
+  }
+}

@@ -1,0 +1,76 @@
+// The list of old references, which `sealed member upgrade` writes. It names the trade of each key that a member used before version 4.
+
+import { type Bytes, checking, decode, ensure, H, hex, range, SealedError, u32, equal, utf8 } from "./wire.js";
+
+const MARK_BYTES = 16;
+const ID_BYTES = 20;
+/** A mark, an ID, and whether the trade is known to bind nobody. */
+const ENTRY_BYTES = MARK_BYTES + ID_BYTES + 1;
+
+const CRC_TABLE = range(256).map((byte) => range(8).reduce((crc) => (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0), byte));
+const crc32 = (data: Bytes) => ~data.reduce((crc, byte) => (crc >>> 8) ^ CRC_TABLE[(crc ^ byte) & 255], ~0) >>> 0;
+
+const markOf = (reference: string) => hex(H("outbox-name", utf8(reference)).subarray(0, MARK_BYTES));
+
+/** Writes a text as a string literal of Go, as earlier releases did. */
+function quoted(text: string): string {
+  const escape = (c: string) => {
+    const [named, point] = ['\x07\b\f\n\r\t\v"\\'.indexOf(c), c.codePointAt(0)!];
+    if (named >= 0) return `\\${'abfnrtv"\\'[named]}`;
+    const [letter, digits] = point < 0x80 ? ["x", 2] : point < 0x10000 ? ["u", 4] : ["U", 8];
+    return `\\${letter}${point.toString(16).padStart(digits, "0")}`;
+  };
+  return `"${text.replace(/["\\]|[^\p{L}\p{M}\p{N}\p{P}\p{S} ]/gu, escape)}"`;
+}
+
+/** Lists the ways in which files and HTTP libraries may have written a bare key, in the order in which every client tries them. */
+export const spellings = (key: string): string[] =>
+  [...new Set([key, key.normalize("NFD")])].flatMap((bare) =>
+    ["", "\ufeff", " "].flatMap((before) =>
+      ["", "\r", "\n", "\r\n", " ", " \r", "\t", "\u00a0"].flatMap((after) => [before + bare + after, before + quoted(bare) + after]),
+    ),
+  );
+
+export class OldReferences {
+  readonly ledger: Bytes;
+  /** The name on the roster for which it was made. */
+  readonly member: string;
+  /** The signing keys of the cards whose seeds the search lacked. */
+  readonly unsearched: Bytes[];
+  /** They lie end to end, in the order of their marks. */
+  readonly #entries: Bytes;
+
+  constructor(file: Bytes) {
+    const content = file.subarray(0, -4);
+    try {
+      ensure(equal(u32(crc32(content)), file.subarray(-4)), "damaged", "its checksum is wrong");
+      [, this.ledger, this.member, , this.unsearched, , this.#entries] = checking("damaged", () =>
+        decode(content, (d) => {
+          const head = [d.version(), d.hash(), new TextDecoder().decode(d.bytes()), d.u64(), d.list(1 << 20, d.hash)] as const;
+          return [...head, d.fixed(d.u32() * ID_BYTES), d.fixed(d.u32() * ENTRY_BYTES)] as const;
+        }),
+      );
+    } catch (err) {
+      const advice = "restore it from a backup, or remove it and run `sealed member upgrade` again";
+      throw new SealedError("damaged", `the list of old references is damaged (${(err as SealedError).reason}); ${advice}`);
+    }
+  }
+
+  /** Returns the ID of the first spelling of a bare key that has a trade. One that may bind goes before any that does not. */
+  find(key: string): string | undefined {
+    const listed = this.#entries.length === 0 ? [] : spellings(key).flatMap((spelling) => this.#entry(markOf(spelling)) ?? []);
+    const entry = listed.find((each) => each[ENTRY_BYTES - 1] === 0) ?? listed[0];
+    return entry && hex(entry.subarray(MARK_BYTES, MARK_BYTES + ID_BYTES));
+  }
+
+  #entry(mark: string): Bytes | undefined {
+    for (let [low, high] = [0, this.#entries.length / ENTRY_BYTES]; low < high;) {
+      const middle = Math.floor((low + high) / 2);
+      const entry = this.#entries.subarray(middle * ENTRY_BYTES, (middle + 1) * ENTRY_BYTES);
+      const found = hex(entry.subarray(0, MARK_BYTES));
+      if (found === mark) return entry;
+      [low, high] = found < mark ? [middle + 1, high] : [low, middle];
+    }
+    return undefined;
+  }
+}

@@ -1,0 +1,264 @@
+// Saving an order once under its key. The ledger is the judge, and no file is. The rule is that of docs/spec/order-keys.md.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Header, KEYED_VERSION } from "./committees.js";
+import type { Deadline } from "./deadline.js";
+import { type Draft, draftIn, parseDraft, type Trade } from "./draft.js";
+import { ableToSettle } from "./energy.js";
+import { FinalError, oldLedger } from "./errors.js";
+import type { Headers } from "./headers.js";
+import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
+import { OldReferences } from "./oldrefs.js";
+import type { Options } from "./options.js";
+import type { OrderKey } from "./orderkey.js";
+import { headerOf, type Proofs } from "./proofs.js";
+import type { Reader } from "./reading.js";
+import type { Period, Roster } from "./roster.js";
+import type { RosterView } from "./rosterview.js";
+import type { Saver } from "./saving.js";
+import { parseProof, type Receipt } from "./verifier.js";
+import { type Bytes, copyOf, ensure, equal, hex, SealedError } from "./wire.js";
+
+/** A trade as a member means it. */
+export interface Order {
+  /** Names this one order for ever. Take it from newKey, and store it with the order before the first attempt. */
+  key: string;
+  /** The counterparty's name, or an address that it has or had. */
+  to: string | Address;
+  /** A body that holds the parties' keys is given as a pure function of them, so that a repeat is known after a key is replaced. */
+  body: Bytes | ((from: Address, to: Address) => Bytes);
+}
+
+/** The receipt of an order. It is repeated if an earlier call saved the trade. */
+export type Placed = Receipt & { readonly repeated: boolean };
+
+/** An order whose key has been checked. A withdrawal has no counterparty. */
+export type Intent = { key: OrderKey } & (Omit<Order, "key"> | { to?: undefined });
+
+/** The member's cards under one header. */
+interface Footing {
+  header: Header;
+  roster: Roster;
+  name: string;
+  /** The oldest first. The last is in force, and is the member's own. */
+  cards: Period[];
+}
+
+export class Orders {
+  #old?: { file: Bytes; list: OldReferences };
+
+  /** The first of the keys is the present one. */
+  constructor(
+    private readonly keys: Keys[],
+    private readonly settings: Pick<Options, "firstCard" | "oldReferences"> & { foundingVersion: number },
+    private readonly proofs: Proofs,
+    private readonly rosters: RosterView,
+    private readonly headers: Headers,
+    private readonly saver: Saver,
+    private readonly reader: Reader,
+  ) {}
+
+  /** Returns the ID that a card gives a key. */
+  idOf(key: OrderKey, keys = this.keys[0]): string {
+    return hex(slotId(keys.slot(this.proofs.verifier.ledger, key.birth, key.text)));
+  }
+
+  async place(order: Intent, rest: Deadline): Promise<Placed> {
+    const list = this.#oldReferences();
+    const oldId = list?.find(order.key.text);
+    if (oldId) return this.#judgeOld(order, oldId, rest);
+
+    const saved = await this.headers.firstOrReceipt(this.idOf(order.key), rest);
+    for (const sent: Draft[] = []; ;) {
+      const footing = await this.#footing(order.key, rest);
+      if (!list) await this.#ensureNewName(footing, rest);
+      const answer = (await this.#askRetiredCards(order, footing, rest)) ?? (await this.#fill(order, footing, sent, saved, rest));
+      if (answer) return answer;
+    }
+  }
+
+  /** Returns the list, unless there is none, or a seed has come back whose trades it lacks. */
+  #oldReferences(): OldReferences | undefined {
+    const file = this.settings.oldReferences?.();
+    if (file && file !== this.#old?.file) this.#old = { file, list: new OldReferences(copyOf(file, "oldReferences", "bad_config")) };
+    const list = this.#old?.list;
+    if (!list) return undefined;
+    this.#ensureOwnList(this.rosters.roster?.nameOf(this.keys[0].address.sign));
+    return list.unsearched.some((key) => this.#keysOf(key)) ? undefined : list;
+  }
+
+  #ensureOwnList(name?: string) {
+    const list = this.#old?.list;
+    ensure(
+      !list || (equal(list.ledger, this.proofs.verifier.ledger) && (name ?? list.member) === list.member),
+      "bad_config",
+      "the list of old references belongs to another member or ledger; remove it, and run `sealed member upgrade` again",
+    );
+  }
+
+  #keysOf(signingKey: Bytes): Keys | undefined {
+    return this.keys.find(({ address }) => equal(address.sign, signingKey));
+  }
+
+  /** Returns the footing of the newest header, if that lets the key be saved. It refuses only by a tip that it has proven. */
+  async #footing(key: OrderKey, rest: Deadline): Promise<Footing> {
+    let footing = await this.#footingAt(this.proofs.newest!, key, rest);
+    if (footing instanceof SealedError) footing = await this.#footingAt(await this.headers.prove(rest), key, rest);
+    // This machine's clock only spares the caller a wait that is bound to fail.
+    if (footing instanceof SealedError && footing.code === "too_early" && key.ripensMs! <= this.proofs.clock.now()) {
+      await this.headers.dated(key.ripensMs!, rest);
+      footing = await this.#footingAt(this.proofs.newest!, key, rest);
+    }
+    if (footing instanceof SealedError) throw footing;
+    return footing;
+  }
+
+  async #footingAt(header: Header, key: OrderKey, rest: Deadline): Promise<Footing | SealedError> {
+    if (!this.proofs.takesKeyed) return oldLedger();
+    const { number } = header.roster;
+    if (number === 0) return new SealedError("unknown_member", "the ledger has ordered no roster yet, so it has no members");
+    const [roster, own] = [await this.rosters.atTip(header.roster, rest), this.keys[0].address];
+    const name = roster.nameOf(own.sign);
+    const holder = name === undefined ? undefined : roster.holder(name, number);
+    if (name === undefined || !holder || !sameAddress(holder, own)) {
+      return new SealedError("unknown_member", "this member's key is not in force; repeat the order with the one that is");
+    }
+    this.#ensureOwnList(name);
+    if (header.timeMs < (key.ripensMs ?? 0)) {
+      const time = new Date(header.timeMs).toISOString();
+      return new SealedError(
+        "too_early",
+        `the key is dated over ten minutes after the ledger's time, ${time}; date a key by when its order is made`,
+      );
+    }
+    return { header, roster, name, cards: roster.cardsOf(name).filter(({ since }) => since <= number) };
+  }
+
+  /** Refuses a name from before version 4, since no slot shows the trades that it made then. */
+  async #ensureNewName({ header, cards }: Footing, rest: Deadline) {
+    if (this.settings.foundingVersion >= KEYED_VERSION) return;
+    const admitted = await this.headers.firstUnder(Math.max(cards[0].since, 1), header, rest);
+    ensure(
+      (await this.headers.versionAt(admitted, rest)) >= KEYED_VERSION,
+      "needs_upgrade",
+      "this member is from before version 4 of the protocol, and lacks the list of its old references; run `sealed member upgrade`",
+    );
+  }
+
+  /** A retired card can add no trade that counts, so one look at its slot settles that for good. */
+  async #askRetiredCards(order: Intent, { header, cards }: Footing, rest: Deadline): Promise<Placed | undefined> {
+    const { ripensMs } = order.key;
+    for (const card of cards.slice(ripensMs === undefined ? this.#firstCard(cards) : 0, -1)) {
+      if (ripensMs !== undefined && (await this.headers.firstUnder(card.until, header, rest)).timeMs < ripensMs) continue;
+      const keys = this.#keysOf(card.sign);
+      if (!keys) throw lostKey();
+      const receipt = await this.saver.seek(this.idOf(order.key, keys), rest);
+      const answer = receipt && (await this.#judgeSlot(order, keys, receipt, rest));
+      if (answer) return answer;
+    }
+    return undefined;
+  }
+
+  /** Returns the place of the first card that a key with no time may be from. */
+  #firstCard(cards: Period[]): number {
+    const { firstCard } = this.settings;
+    const place = firstCard ? cards.findIndex(({ sign }) => equal(sign, firstCard)) : 0;
+    ensure(place >= 0, "bad_config", "first_card: is not the signing key of one of this member's cards");
+    return place;
+  }
+
+  /** Saves the order in the present card's slot, unless that is known to have a trade. With no answer, the roster has changed.
+   * Sent holds the drafts of this call. */
+  async #fill(order: Intent, footing: Footing, sent: Draft[], saved: Receipt | undefined, rest: Deadline): Promise<Placed | undefined> {
+    const [keys, { number }] = [this.keys[0], footing.header.roster];
+    if (saved) return this.#judgeSlot(order, keys, saved, rest);
+    let draft: Draft;
+    try {
+      draft = this.#draft(order, footing);
+    } catch (refusal) {
+      // An earlier call may not have been refused, and a later roster may not refuse this one.
+      const receipt = await this.saver.seek(this.idOf(order.key), rest);
+      if (receipt) return this.#judgeSlot(order, keys, receipt, rest, sent);
+      if ((await this.headers.prove(rest)).roster.number === number) throw refusal;
+      return undefined;
+    }
+    sent.push(draft);
+    const made = { epoch: this.proofs.verifier.committees.pinnedEpoch, timeMs: Date.now() };
+    const receipt = await this.saver.send(draft, number, rest, made);
+    if (receipt === "old_ledger") throw oldLedger();
+    return receipt === "superseded" ? undefined : this.#judgeSlot(order, keys, receipt, rest, sent);
+  }
+
+  #draft(order: Intent, { header, roster }: Footing): Draft {
+    const [keys, { ledger }] = [this.keys[0], this.proofs.verifier];
+    const sign = (to: Address, body: Bytes) =>
+      parseDraft(ledger, draftIn(keys.slot(ledger, order.key.birth, order.key.text), keys, ledger, to, body)) as Draft;
+    if (order.to === undefined) return sign(new Keys(randomBytes(32)).address, Uint8Array.of(0));
+    const to = roster.address(nameOf(order.to, roster) ?? "", header.roster.number);
+    ensure(
+      typeof order.to === "string" || sameAddress(to, order.to),
+      "unknown_member",
+      "the counterparty's keys are not the ones in force",
+    );
+    return sign(to, ableToSettle(bodyOf(order, keys.address, to), keys.address.sign, to.sign));
+  }
+
+  /** Gives no answer for a trade that was saved after its card's retirement, since the next card may have passed that slot already. */
+  async #judgeSlot(order: Intent, keys: Keys, receipt: Receipt, rest: Deadline, sent: Draft[] = []): Promise<Placed | undefined> {
+    const { header, commitment } = parseProof(receipt.proof);
+    const roster = await this.rosters.covering(header.roster, rest);
+    if (roster.retired(keys.address.sign, header.roster.number)) return undefined;
+    const own = sent.find(({ R }) => equal(R, commitment.R));
+    if (own) return this.#answer(order, keys, own, { ...receipt, repeated: false }, rest);
+    if (keys.access(commitment).role !== Role.Author) throw ended(receipt);
+    return this.#answer(order, keys, await this.#read(receipt, rest), { ...receipt, repeated: true }, rest);
+  }
+
+  async #judgeOld(order: Intent, id: string, rest: Deadline): Promise<Placed> {
+    const receipt = await this.saver.seek(id, rest);
+    ensure(receipt, "damaged", `the list of old references names trade ${id}, which is not saved; restore that list from a backup`);
+    const { commitment } = parseProof(receipt.proof);
+    const keys = this.keys.find((each) => each.access(commitment).role === Role.Author);
+    if (!keys) throw lostKey();
+    return this.#answer(order, keys, await this.#read(receipt, rest), { ...receipt, repeated: true }, rest);
+  }
+
+  #read(receipt: Receipt, rest: Deadline): Promise<Trade> {
+    return this.reader.read(receipt.id, rest()).catch((err: SealedError) => {
+      if (err.code === "malformed_trade") throw ended(receipt);
+      if (err.code === "written_off")
+        throw new FinalError(err.code, "it cannot be read; it may be this order, so ask the counterparty", receipt);
+      throw err;
+    });
+  }
+
+  /** Returns the answer that a key's trade gives to an order. */
+  async #answer(order: Intent, { address }: Keys, trade: Trade, receipt: Placed, rest: Deadline): Promise<Placed> {
+    const inForce = headerOf(receipt).roster;
+    const verdict = inForce.number > 0 && (await this.rosters.covering(inForce, rest)).verdict({ ...trade, roster: inForce });
+    if (typeof verdict !== "object" || !equal(trade.author, address.sign)) throw ended(receipt);
+    const sameParty = order.to !== undefined && (await this.#nameOf(order.to, rest)) === verdict.to;
+    if (sameParty && equal(bodyOf(order, address, trade.to), trade.body)) return receipt;
+    throw new FinalError("replayed", "that binds, with another counterparty or body; a new order needs a new key", receipt);
+  }
+
+  /** An order to a member's new address repeats one to its old address, so an address is called unknown only by a proven tip. */
+  async #nameOf(to: string | Address, rest: Deadline): Promise<string | undefined> {
+    const known = this.rosters.roster && nameOf(to, this.rosters.roster);
+    return known ?? nameOf(to, await this.rosters.atTip((await this.headers.prove(rest)).roster, rest));
+  }
+}
+
+/** Returns the member that has or had an address. */
+const nameOf = (to: string | Address, roster: Roster) => (typeof to === "string" ? to : roster.ownerOf(to));
+
+const bodyOf = ({ body }: Pick<Order, "body">, from: Address, to: Address) =>
+  typeof body === "function" ? copyOf(body(from, to), "a trade's body") : body;
+
+const ended = (receipt: Receipt) => new FinalError("ended", "it binds nobody; the order may be made under a new key", receipt);
+
+const lostKey = () =>
+  new SealedError(
+    "lost_key",
+    "the order may have been saved with an earlier key of this member, whose seed is lacking; restore that seed, or ask the counterparty",
+  );
