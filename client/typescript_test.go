@@ -54,6 +54,7 @@ type request struct {
 
 	Profile    string          `json:"profile"`
 	Verb       string          `json:"verb"`
+	Key        string          `json:"key,omitempty"`
 	To         string          `json:"to,omitempty"`
 	Body       []byte          `json:"body,omitempty"`
 	Draft      []byte          `json:"draft,omitempty"`
@@ -68,6 +69,9 @@ type request struct {
 type reply struct {
 	Code            code.Code
 	Message, Author string
+	Key             string
+	ID              client.ID
+	Repeated        bool
 	Body, Draft     []byte
 	Receipt         json.RawMessage
 }
@@ -319,7 +323,7 @@ func TestTypeScriptCheatingAuthors(t *testing.T) {
 	// It encrypts under another point than r·X, and a liar steers the bare vault
 	// shares there. Seats 0 and 1 interpolate as 2·x₀ − x₁.
 	steered, fake := s.Draft(100), group.HashToScalar(digest.Query)
-	sp, err := share.NewSplitter(s.Splitter().Scope(), sharetest.Public(fake), s.Verifier.Latest().DeliveryKeys())
+	sp, err := share.NewSplitter(s.Splitter().Scope(), sharetest.Public(fake), s.Verifier.Latest().AuditKey(), s.Verifier.Latest().DeliveryKeys())
 	must(t, err)
 	verdict(code.MalformedTrade, sp.Split(steered), inARow(2, 2), func(b *readtest.Block) readtest.Liar {
 		var x0, half group.Scalar

@@ -1,7 +1,7 @@
 // This machine's clock, corrected by the ledger's blocks. Nothing that is saved rests on it: it only dates new keys.
 
 /** A difference that is left uncorrected. */
-const SLACK_MS = 30_000;
+const SLACK_MS = 2_000;
 
 export class Clock {
   #skewMs = 0;
