@@ -67,8 +67,8 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 			ours, err := gopher.Submit(ctx, toScript, body)
 			must(t, err)
 			file, _ := json.Marshal(ours)
-			ts.expect("", request{Profile: profile, Verb: "verify", Receipt: file})
-			theirs := ts.saves(c.Genesis, request{Profile: profile, Verb: "submit", To: "m0", Body: body})
+			ts.expect("", task{Profile: profile, Verb: "verify", Receipt: file})
+			theirs := ts.saves(c.Genesis, task{Profile: profile, Verb: "submit", To: "m0", Body: body})
 			if ours.Epoch != epoch || theirs.Epoch != epoch {
 				t.Fatalf("saved in epochs %d and %d", ours.Epoch, theirs.Epoch)
 			}
@@ -91,12 +91,12 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 	old := trade(1)
 	read(old, "keys", "vault")
 	ts.reads(c.ProfileDir(devnet.Settlement), old[1], "any", saved[old[1]])
-	ts.expect(code.NotAuthorized, request{Profile: c.ProfileDir("m2"), Verb: "read", ID: old[1]})
-	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "m0", Body: body}).Draft
+	ts.expect(code.NotAuthorized, task{Profile: c.ProfileDir("m2"), Verb: "read", ID: old[1]})
+	draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "m0", Body: body}).Draft
 
 	// The script hears nothing of the handover, and splits for the old committee first.
 	must(t, c.Handover(ctx))
-	r := ts.saves(c.Genesis, request{Profile: profile, Verb: "save", Draft: draft})
+	r := ts.saves(c.Genesis, task{Profile: profile, Verb: "save", Draft: draft})
 	d, err := gopher.Ledger().UnmarshalDraft(draft)
 	must(t, err)
 	if again, err := openMember(t, c, "m1").Save(ctx, d); err != nil || again.Position != r.Position || r.Epoch != 2 {
@@ -123,7 +123,7 @@ func TestTypeScriptLeavesARemovedGatewayAlone(t *testing.T) {
 	must(t, err, c.HandOut(roster), c.Kill(c.Where(devnet.Process.IsGateway)[0]))
 
 	// A reader believes this only from every gateway that it still counts on.
-	newScript(t).expect(code.UnknownID, request{Profile: c.ProfileDir("m0"), Verb: "read", TimeoutMs: 20_000})
+	newScript(t).expect(code.UnknownID, task{Profile: c.ProfileDir("m0"), Verb: "read", TimeoutMs: 20_000})
 }
 
 func TestTypeScriptWithNoRosterReportsATradeThatBindsNobody(t *testing.T) {
@@ -131,7 +131,7 @@ func TestTypeScriptWithNoRosterReportsATradeThatBindsNobody(t *testing.T) {
 	must(t, c.Up(within(t, 5*time.Minute)))
 	draft, err := openMember(t, c, "m0").Prepare(addressOf(stranger), body)
 	must(t, err)
-	newScript(t).expect(code.UnknownMember, request{Profile: c.ProfileDir("m0"), NoRoster: true, Verb: "save", Draft: client.MarshalDraft(draft)})
+	newScript(t).expect(code.UnknownMember, task{Profile: c.ProfileDir("m0"), NoRoster: true, Verb: "save", Draft: client.MarshalDraft(draft)})
 }
 
 func TestTypeScriptInABrowser(t *testing.T) {

@@ -18,7 +18,7 @@ func TestTypeScriptMovesToTheGatewaysInForce(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	profile, heir := g.install(ann), newFake(t, g.World, "heir")
-	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+	submit := task{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
 	ts.saves(g.Genesis, submit)
 
 	// A roster that no block names takes no gateway away.
@@ -43,7 +43,7 @@ func TestTypeScriptThatOnlyReadsMovesToTheGatewaysInForce(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	drafts, _ := g.Trade(1, 100)
-	read, heir := request{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 100}, newFake(t, g.World, "heir")
+	read, heir := task{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 100}, newFake(t, g.World, "heir")
 	g.enact(g.withGateways(heir))
 	repeatUntil(t, "the reader used the new gateway", func() bool {
 		ts.expect("", read)
@@ -55,7 +55,7 @@ func TestTypeScriptTakesUpANewRosterInTheProfileDuringACall(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	profile, heir := g.install(ann), newFake(t, g.World, "heir")
-	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+	submit := task{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
 	ts.saves(g.Genesis, submit)
 
 	g.enact(g.withGateways(heir))
@@ -78,7 +78,7 @@ func TestTypeScriptThatIsStuckAtRemovedGatewaysLearnsTheRoster(t *testing.T) {
 	drafts, _ := g.Trade(1, 100)
 	profile := g.install(bob)
 	g.replaceGateways()
-	ts.expect("", request{Profile: profile, Verb: "read", ID: drafts[0].ID(), PatienceMs: 500, TimeoutMs: ample.Milliseconds()})
+	ts.expect("", task{Profile: profile, Verb: "read", ID: drafts[0].ID(), PatienceMs: 500, TimeoutMs: ample.Milliseconds()})
 }
 
 func TestTypeScriptWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T) {
@@ -89,7 +89,7 @@ func TestTypeScriptWithARosterThatWasNeverOrderedSeeksTheOneInForce(t *testing.T
 	later := g.withGateways(g.bad, g.good)
 	later.Removed = nil // as after too many removals to list, so that only the roster in force has the heir
 	g.endorse(later)
-	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()}
+	submit := task{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()}
 	ts.saves(g.Genesis, submit)
 	g.good.roster.Store(g.inForce)
 	g.bad.set(removed) // so that only the hidden gateway takes trades
@@ -103,14 +103,14 @@ func TestTypeScriptWithARosterThatWasNeverOrderedMissesNoGateway(t *testing.T) {
 	profile, _ := g.install(ann), g.hideGateway()
 	g.bad.set(removed) // so that only the hidden gateway takes trades
 	g.good.set(removed)
-	ts.saves(g.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()})
+	ts.saves(g.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: 100, TimeoutMs: ample.Milliseconds()})
 }
 
 func TestTypeScriptWithAShortTimeoutLearnsTheRoster(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	drafts, _ := g.Trade(1, 100)
-	read := request{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 600_000, TimeoutMs: 10_000}
+	read := task{Profile: g.install(bob), Verb: "read", ID: drafts[0].ID(), PatienceMs: 600_000, TimeoutMs: 10_000}
 	g.replaceGateways()
 	ts.expect("", read)
 }

@@ -24,13 +24,13 @@ func TestTypeScriptNewcomerGoesBySealsOrByAnAnchor(t *testing.T) {
 	for range 40 {
 		s.Handover()
 	}
-	ts.saves(s.Genesis, request{Profile: bySeals, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000})
+	ts.saves(s.Genesis, task{Profile: bySeals, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000})
 	if crossed, fetches := s.bad.crossed.Swap(0), s.bad.count(committees); crossed < 39 || fetches > 20 {
 		t.Errorf("%d fetches for the seals of %d handovers", fetches, crossed)
 	}
 
 	s.good.anchor.Store(s.Anchor())
-	ts.saves(s.Genesis, request{Profile: byAnchor, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000, PatienceMs: 100_000})
+	ts.saves(s.Genesis, task{Profile: byAnchor, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000, PatienceMs: 100_000})
 	if crossed := s.bad.crossed.Load(); crossed > 600 {
 		t.Errorf("a gateway that hides the anchor led the member through %d handovers", crossed)
 	}
@@ -40,8 +40,8 @@ func TestTypeScriptHoldsAReceiptAgainstAnAnchor(t *testing.T) {
 	t.Parallel()
 	s, thief, early := newRobbedSite(t)
 	ts, profile := newScript(t), s.profile(t, ann, s.good)
-	verify := request{Profile: profile, Verb: "verifyAnchored", Body: s.anchorFile()}
-	verify.Receipt = ts.expect("", request{Profile: profile, Verb: "submit", To: "bob", Body: body}).Receipt
+	verify := task{Profile: profile, Verb: "verifyAnchored", Body: s.anchorFile()}
+	verify.Receipt = ts.expect("", task{Profile: profile, Verb: "submit", To: "bob", Body: body}).Receipt
 	ts.saves(s.Genesis, verify)
 	for epoch, want := range anchorVerdicts {
 		thief.forgesEpoch(s, early, committee.Version, epoch)
@@ -68,7 +68,7 @@ func TestTypeScriptBelievesNoCommitteeThatAPagePassesOver(t *testing.T) {
 		await(api.GatewayServiceLookupProcedure, thief.count(api.GatewayServiceLookupProcedure))
 		os.WriteFile(stop, nil, 0o600)
 	}()
-	newScript(t).expect(code.Unavailable, request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 300_000, StopFile: stop})
+	newScript(t).expect(code.Unavailable, task{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 300_000, StopFile: stop})
 	if thief.count(reads) == 0 {
 		t.Error("the dealers were not asked")
 	}
@@ -78,7 +78,7 @@ func TestTypeScriptSparesAFetchByAHintAndNeverTrustsIt(t *testing.T) {
 	for hint := range hints {
 		t.Run(hint, func(t *testing.T) {
 			s, ts := scripted(t, 4)
-			submit := request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body}
+			submit := task{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body}
 			meetAClosing(t, s.good, hint, func() { ts.saves(s.Genesis, submit) })
 		})
 	}
@@ -90,7 +90,7 @@ func TestTypeScriptSparesAFetchForATradeByName(t *testing.T) {
 			t.Parallel()
 			g, ts := newGrid(t), newScript(t)
 			g.enact(g.withGateways(g.good))
-			submit := request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
+			submit := task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: ample.Milliseconds()}
 			meetAClosing(t, g.good, hint, func() { ts.saves(g.Genesis, submit) })
 		})
 	}

@@ -17,7 +17,7 @@ func TestTypeScriptTakesColumnsOneAtATime(t *testing.T) {
 	id, b, faults := s.SaveJunkAmongLenders()
 	for _, f := range faults {
 		s.Break(f)
-		ts.expect(code.MalformedTrade, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id})
+		ts.expect(code.MalformedTrade, task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id})
 	}
 	for _, q := range s.Queries() {
 		if q.Text == read.Columns && q.ColumnSize != b.Manifest.ColumnSize() {
@@ -31,7 +31,7 @@ func TestTypeScriptGoesOnToColumnsWhenItLacksLentRuns(t *testing.T) {
 	draft := s.Draft(share.MaxBody)
 	staller := s.SaveAmongStallers(draft, 1)
 	s.good.set(vice{dealers: staller})
-	ts.expect("", request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
+	ts.expect("", task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
 	if staller.Waits() > 9 {
 		t.Errorf("the read waited for %d queries of 3 s each", staller.Waits())
 	}
@@ -45,7 +45,7 @@ func TestTypeScriptOutlastsLiarsWhoFillEachResponse(t *testing.T) {
 		staller := s.SaveAmongFillers(draft, spoiled)
 		staller.Pause = 2100 * time.Millisecond
 		s.good.set(vice{dealers: staller})
-		ts.expect("", request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
+		ts.expect("", task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: draft.ID()})
 		if staller.Waits() > 3 {
 			t.Errorf("for one %s, the read waited for %d queries of 3 s each", lacking, staller.Waits())
 		}

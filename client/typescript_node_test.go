@@ -50,7 +50,7 @@ func TestTypeScriptGoesRoundAnOddAddress(t *testing.T) {
 	defer gopher.Close()
 	_, err = gopher.Submit(within(t, time.Minute), counterparty, body) // the control
 	must(t, err)
-	ts.saves(s.Genesis, request{Profile: profile, Verb: "burst", To: "bob", Body: body, PatienceMs: patience.Milliseconds()})
+	ts.saves(s.Genesis, task{Profile: profile, Verb: "burst", To: "bob", Body: body, PatienceMs: patience.Milliseconds()})
 }
 
 func TestTypeScriptLetsGoOfCallsThatHaveEnded(t *testing.T) { runScenarios(t, "shared-signal") }
@@ -67,15 +67,15 @@ func TestTypeScriptCheckpointNeverMovesBack(t *testing.T) {
 		must(t, err)
 		return kept.Epoch
 	}
-	ts.saves(s.Genesis, request{Profile: idle, Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: idle, Verb: "submit", To: "bob", Body: body})
 	s.Handover()
 	drafts, _ := s.Trade(1, 100)
 	for range 3 {
 		s.Handover()
 	}
-	ts.saves(s.Genesis, request{Profile: busy, Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: busy, Verb: "submit", To: "bob", Body: body})
 	before := epoch()
-	ts.saves(s.Genesis, request{Profile: idle, Verb: "lookup", ID: drafts[0].ID()})
+	ts.saves(s.Genesis, task{Profile: idle, Verb: "lookup", ID: drafts[0].ID()})
 	if after := epoch(); before != 5 || after < before {
 		t.Errorf("the checkpoint went from epoch %d to epoch %d", before, after)
 	}
@@ -87,7 +87,7 @@ func TestTypeScriptReplacesACheckpointThatCannotBeRead(t *testing.T) {
 	profile := s.profile(t, ann, s.good)
 	path := filepath.Join(profile, "checkpoint")
 	must(t, os.Symlink(t.TempDir(), path))
-	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body})
 	data, err := os.ReadFile(path)
 	must(t, err)
 	_, err = ledger.NewVerifier(s.Genesis).Resume(data)
@@ -96,7 +96,7 @@ func TestTypeScriptReplacesACheckpointThatCannotBeRead(t *testing.T) {
 
 func TestTypeScriptSendsNoSplitThatDoesNotOpen(t *testing.T) {
 	s, ts := scripted(t, 4)
-	ts.expect(code.Malformed, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: s.miscomputedDraft()})
+	ts.expect(code.Malformed, task{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: s.miscomputedDraft()})
 	if sent := s.good.count(submits); sent > 0 {
 		t.Errorf("it was sent %d times", sent)
 	}

@@ -27,12 +27,12 @@ import (
 	"tidewater.example/sealed/internal/storage/profiles"
 )
 
-func placing(profile, key string) request {
-	return request{Profile: profile, Verb: "place", Key: key, To: "bob", Body: body}
+func placing(profile, key string) task {
+	return task{Profile: profile, Verb: "place", Key: key, To: "bob", Body: body}
 }
 
-func withdrawing(profile, key string) request {
-	return request{Profile: profile, Verb: "withdraw", Key: key}
+func withdrawing(profile, key string) task {
+	return task{Profile: profile, Verb: "withdraw", Key: key}
 }
 
 // sameOrder is what placing asks for, as Go takes it.
@@ -41,7 +41,7 @@ func sameOrder(key string) client.Order {
 }
 
 // answers expects the position of a call's receipt, or 0 for none, and the code of its error.
-func (s *script) answers(g *grid, r request, position uint64, want code.Code) reply {
+func (s *script) answers(g *grid, r task, position uint64, want code.Code) reply {
 	s.Helper()
 	got, at := s.expect(want, r), uint64(0)
 	if got.Receipt != nil {
@@ -74,7 +74,7 @@ func TestTypeScriptAndGoGiveAKeyOneID(t *testing.T) {
 	gopher, _ := g.start(profile)
 	keys := []string{
 		"order-17", "0190a8c4-7b1e-7000-8000-000000000000", "größe", "gro\u0308\u00dfe", "a b", "a\u200db", "😀", "AT:x", "at", "",
-		gopher.NewKey(), ts.expect("", request{Profile: profile, Verb: "newKey"}).Key,
+		gopher.NewKey(), ts.expect("", task{Profile: profile, Verb: "newKey"}).Key,
 		"at:1970-01-01T00:00:00Z/", "at:2999-12-31T23:59:59Z/x", "at:2028-02-29T00:00:07Z/x/y", "at:2027-02-29T00:00:00Z/x", "at:2027-06-01T24:00:00Z/x",
 		"at:1969-12-31T23:59:59Z/x", "at:3000-01-01T00:00:00Z/x", "at:2027-06-01T12:00:00Z", "at:2027-06-01T12:00:60Z/x", "at:2027-06-01T12:00:00.5Z/x", "at:",
 		" a", "a\n", "\ufeffa", "a\u0085", "a\u00a0", "a\u200d", "a\u200bb", "a\tb", "a\x7fb", strings.Repeat("é", 512), strings.Repeat("é", 512) + "a",
@@ -82,7 +82,7 @@ func TestTypeScriptAndGoGiveAKeyOneID(t *testing.T) {
 	}
 	for _, key := range keys {
 		id, err := gopher.OrderID(key)
-		if got := ts.call(request{Profile: profile, Verb: "orderId", Key: key}); got.Code != client.CodeOf(err) || got.ID != id {
+		if got := ts.call(task{Profile: profile, Verb: "orderId", Key: key}); got.Code != client.CodeOf(err) || got.ID != id {
 			t.Errorf("%+q: TypeScript gives %v and %q, and Go %v and %v", key, got.ID, got.Message, id, err)
 		}
 	}
@@ -119,7 +119,7 @@ func TestTypeScriptSavesInOneCall(t *testing.T) {
 	g.enact(g.withGateways(g.good))
 	profile := g.install(ann)
 	ts.answers(g, placing(profile, "first"), 1, "")
-	for i, r := range []request{placing(profile, client.NewKey()), placing(profile, "order-17"), {Profile: profile, Verb: "submit", To: "bob", Body: body}} {
+	for i, r := range []task{placing(profile, client.NewKey()), placing(profile, "order-17"), {Profile: profile, Verb: "submit", To: "bob", Body: body}} {
 		if calls := g.good.callsDuring(func() { ts.answers(g, r, uint64(2+i), "") }); calls != "1 Submit" {
 			t.Errorf("%s of %q makes %s", r.Verb, r.Key, calls)
 		}
@@ -166,7 +166,7 @@ func TestTypeScriptStopsAtACardThatItCannotAsk(t *testing.T) {
 	earlier := client.NewKey()
 	ts.answers(g, placing(g.install(ann), earlier), 1, "")
 	g.replaceKeys("ann", newAnn)
-	retired := time.UnixMilli(int64(g.Blocks()[len(g.Blocks())-1].Header.Time))
+	retired := time.UnixMilli(int64(g.Blocks()[len(g.Blocks())-1].Header.TimeMs))
 	for range 5 {
 		g.Grant(readtest.Stranger, 1) // so that the time of the retirement must be searched for
 	}
@@ -176,7 +176,7 @@ func TestTypeScriptStopsAtACardThatItCannotAsk(t *testing.T) {
 	ts.answers(g, placing(profile, "order-17"), 0, code.LostKey)
 	ts.answers(g, placing(profile, keyAt(retired.Add(10*time.Minute), "just in time")), 0, code.LostKey)
 	time.Sleep(time.Until(retired.Add(time.Second)))
-	ts.answers(g, placing(profile, ts.expect("", request{Profile: profile, Verb: "newKey"}).Key), 2, "")
+	ts.answers(g, placing(profile, ts.expect("", task{Profile: profile, Verb: "newKey"}).Key), 2, "")
 
 	gopher, _ := g.start(profile)
 	_, err := gopher.SetFirstCard(within(t, ample))
@@ -235,10 +235,10 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 	g.enact(g.first)
 	saved, _ := g.Trade(2, 100)
 	profile := g.install(ann)
-	inTime := request{Profile: profile, Verb: "save", Draft: wire.Marshal(saved[0])}
-	late := request{Profile: profile, Verb: "save", Draft: wire.Marshal(g.Draft(100))}
+	inTime := task{Profile: profile, Verb: "save", Draft: wire.Marshal(saved[0])}
+	late := task{Profile: profile, Verb: "save", Draft: wire.Marshal(g.Draft(100))}
 	ts.answers(g, placing(profile, "order"), 0, code.OldLedger)
-	ts.answers(g, request{Profile: profile, Verb: "submit", To: "bob", Body: body}, 0, code.OldLedger)
+	ts.answers(g, task{Profile: profile, Verb: "submit", To: "bob", Body: body}, 0, code.OldLedger)
 	ts.answers(g, late, 0, code.OldLedger)
 	ts.reads(g.install(bob), saved[0].ID(), "keys", saved[0].Body)
 	if sent := g.calls(submits); sent > 0 {
@@ -261,7 +261,7 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 	}}
 	slices.SortFunc(list.Entries, func(a, b oldrefs.Entry) int { return bytes.Compare(a.Mark[:], b.Mark[:]) })
 	path := filepath.Join(profile, oldrefs.File)
-	must(t, list.Write(path))
+	must(t, list.Create(path))
 	for i, reference := range references {
 		order := placing(profile, reference)
 		ts.answers(g, order, uint64(i+1), code.Replayed)

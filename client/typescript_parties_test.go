@@ -16,7 +16,7 @@ func TestTypeScriptSendsToTheKeysInForce(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	profile := g.install(ann)
-	submit := request{Profile: profile, Verb: "submit", To: "bob", Body: body}
+	submit := task{Profile: profile, Verb: "submit", To: "bob", Body: body}
 	ts.saves(g.Genesis, submit)
 
 	g.hideNewBlocks()
@@ -42,9 +42,9 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	profile := g.install(ann)
-	prepare := func() request {
-		draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
-		return request{Profile: profile, Verb: "save", Draft: draft}
+	prepare := func() task {
+		draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+		return task{Profile: profile, Verb: "save", Draft: draft}
 	}
 	inTime, late, relayed := prepare(), prepare(), prepare()
 	first := ts.saves(g.Genesis, inTime)
@@ -74,7 +74,7 @@ func TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	g.retireInAnOutage()
-	got := ts.expect(code.UnknownMember, request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body})
+	got := ts.expect(code.UnknownMember, task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body})
 	if blocks := g.Blocks(); blocks[len(blocks)-1].Header.End() > 1 {
 		t.Errorf("the trade was saved for a retired key: %s", got.Message)
 	}
@@ -88,7 +88,7 @@ func TestTypeScriptFetchesTheRosterOfATradeThatItReads(t *testing.T) {
 	newcomer, _ := g.start(g.install(newAnn))
 	receipt, err := newcomer.Submit(within(t, ample), counterparty, body)
 	must(t, err)
-	if got := ts.expect("", request{Profile: reader, Verb: "parties", ID: receipt.ID}); got.Author != "ann" {
+	if got := ts.expect("", task{Profile: reader, Verb: "parties", ID: receipt.ID}); got.Author != "ann" {
 		t.Errorf("the author is %q", got.Author)
 	}
 }
@@ -107,8 +107,8 @@ func TestTypeScriptIsServedJustAfterAHandover(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	profile := g.install(ann)
-	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
-	save := request{Profile: profile, Verb: "save", Draft: draft}
+	draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	save := task{Profile: profile, Verb: "save", Draft: draft}
 	g.Handover()
 	first := ts.saves(g.Genesis, save)
 	for range 3 {

@@ -15,13 +15,13 @@ func TestTypeScriptPutsAFailedQuestionAgainWithItsSeal(t *testing.T) {
 	s, ts := scripted(t, 4)
 	author := s.profile(t, ann, s.good)
 	submit := func() *client.Receipt {
-		return ts.saves(s.Genesis, request{Profile: author, Verb: "submit", To: "bob", Body: body})
+		return ts.saves(s.Genesis, task{Profile: author, Verb: "submit", To: "bob", Body: body})
 	}
 	showsSeals(t, s, submit, func(id client.ID) { ts.reads(author, id, "any", body) }, func(r *client.Receipt) {
 		reader := s.profile(t, bob, s.good)
 		file, err := r.MarshalJSON()
 		must(t, err)
-		ts.expect("", request{Profile: reader, Verb: "verify", Receipt: file})
+		ts.expect("", task{Profile: reader, Verb: "verify", Receipt: file})
 		ts.reads(reader, r.ID, "any", body)
 	})
 }
@@ -30,7 +30,7 @@ func TestTypeScriptPutsAFailedQuestionAgainWithItsSeal(t *testing.T) {
 func TestTypeScriptShowsItsSealOnceAReadFallsShort(t *testing.T) {
 	s, ts := scripted(t, 64)
 	author := s.profile(t, ann, s.good)
-	receipt := ts.saves(s.Genesis, request{Profile: author, Verb: "submit", To: "bob", Body: body})
+	receipt := ts.saves(s.Genesis, task{Profile: author, Verb: "submit", To: "bob", Body: body})
 	var shown atomic.Bool
 	var stalled atomic.Uint32
 	s.good.set(vice{

@@ -22,7 +22,7 @@ func TestHeirsOfAnUnorderedTransferMisleadNoTypeScriptMember(t *testing.T) {
 
 func sendToBobInTypeScript(t *testing.T) func(g *grid, profile string) (client.ID, error) {
 	return func(g *grid, profile string) (client.ID, error) {
-		ts, submit := newScript(t), request{Profile: profile, Verb: "submit", To: "bob", Body: body}
+		ts, submit := newScript(t), task{Profile: profile, Verb: "submit", To: "bob", Body: body}
 		if g.good.roster.Load() != g.inForce {
 			submit.TimeoutMs = 2000
 		}
@@ -47,8 +47,8 @@ func TestTypeScriptTakesAnchorsOnlyFromThePresentKeys(t *testing.T) {
 	g.Succession = succession
 	g.Handover()
 	knowing, newcomer := g.install(ann), g.install(ann)
-	submit := func(profile string) request {
-		return request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000}
+	submit := func(profile string) task {
+		return task{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 300_000}
 	}
 	ts := newScript(t)
 	ts.saves(g.Genesis, submit(knowing))
@@ -83,8 +83,8 @@ func TestTypeScriptLearnsOfANewAuthorityFromItsRoster(t *testing.T) {
 	newcomer, _ := g.start(g.install(newAnn))
 	receipt, err := newcomer.Submit(within(t, ample), counterparty, body)
 	must(t, err)
-	ts.expect("", request{Profile: reader, Verb: "read", ID: receipt.ID})
+	ts.expect("", task{Profile: reader, Verb: "read", ID: receipt.ID})
 	g.retireAuthority()
 	g.bad.roster.Store(g.inForce)
-	ts.expect("", request{Profile: reader, Verb: "rosterOfLastRead"})
+	ts.expect("", task{Profile: reader, Verb: "rosterOfLastRead"})
 }

@@ -49,7 +49,8 @@ type script struct {
 	out *json.Decoder
 }
 
-type request struct {
+// A task is one call for a script to make.
+type task struct {
 	StopFile string `json:"stopFile,omitempty"` // whose making aborts the call
 
 	Profile    string          `json:"profile"`
@@ -93,7 +94,7 @@ func must(t *testing.T, errs ...error) {
 }
 
 // expect makes a call, which must end in the given code, or succeed if that is empty.
-func (s *script) expect(want code.Code, r request) reply {
+func (s *script) expect(want code.Code, r task) reply {
 	s.Helper()
 	got := s.call(r)
 	if got.Code != want {
@@ -102,14 +103,14 @@ func (s *script) expect(want code.Code, r request) reply {
 	return got
 }
 
-func (s *script) call(r request) (got reply) {
+func (s *script) call(r task) (got reply) {
 	s.Helper()
 	must(s.T, s.in.Encode(r), s.out.Decode(&got))
 	return got
 }
 
 // saves makes a call, and has Go verify the receipt that it gives.
-func (s *script) saves(g *client.Genesis, r request) *client.Receipt {
+func (s *script) saves(g *client.Genesis, r task) *client.Receipt {
 	s.Helper()
 	receipt, err := client.VerifyReceipt(g, s.expect("", r).Receipt)
 	must(s.T, err)
@@ -118,7 +119,7 @@ func (s *script) saves(g *client.Genesis, r request) *client.Receipt {
 
 func (s *script) reads(profile string, id client.ID, road string, want []byte) reply {
 	s.Helper()
-	got := s.expect("", request{Profile: profile, Verb: "read", ID: id, Road: road})
+	got := s.expect("", task{Profile: profile, Verb: "read", ID: id, Road: road})
 	if !bytes.Equal(got.Body, want) {
 		s.Fatalf("road %q gave another trade", road)
 	}
@@ -164,7 +165,7 @@ func asked(w *readtest.World) (rungs []string) {
 
 func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 	s, ts := scripted(t, 64)
-	r := ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
+	r := ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
 	check := func(profile, road string, want ...string) {
 		t.Helper()
 		if got, rungs := ts.reads(profile, r.ID, road, body), asked(s.World); got.Author != "ann" || !slices.Equal(rungs, want) {
@@ -184,7 +185,7 @@ func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 	check(profile, "any", "keys+pieces", "vault+pieces") // what one read found must not mark the next
 
 	// The ex-dealers are not asked first once their grace must be over, but they are if the new ones give no share.
-	r = ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
+	r = ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
 	s.HandoverAgo(time.Minute)
 	check(s.profile(t, bob, s.good), "any", "vault+pieces")
 	s.good.set(vice{read: func(q *read.Query) *api.ReadResponse {
@@ -202,7 +203,7 @@ func TestTypeScriptStaysOnTheFirstRung(t *testing.T) {
 		}
 		return new(api.ReadResponse)
 	}})
-	ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: r.ID, TimeoutMs: 2000})
+	ts.expect(code.Unavailable, task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: r.ID, TimeoutMs: 2000})
 }
 
 // A bare threshold of honest dealers is up, and the liars always answer first.
@@ -286,7 +287,7 @@ func TestTypeScriptCheatingAuthors(t *testing.T) {
 		for _, f := range []readtest.Faults{{}, {Liars: 1, Lie: lie(b), Down: down}} {
 			s.Break(f)
 			for _, road := range []string{"any", "vault"} {
-				ts.expect(want, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: split.Commitment.ID(), Road: road})
+				ts.expect(want, task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: split.Commitment.ID(), Road: road})
 			}
 		}
 	}
@@ -303,7 +304,7 @@ func TestTypeScriptCheatingAuthors(t *testing.T) {
 	hidden.Sign(readtest.Author, s.Genesis.ID())
 	_, err := s.Save(0, s.Splitter().Split(hidden))
 	must(t, err)
-	ts.expect(code.MalformedTrade, request{Profile: s.profile(t, settlement, s.good), Verb: "read", ID: hidden.ID()})
+	ts.expect(code.MalformedTrade, task{Profile: s.profile(t, settlement, s.good), Verb: "read", ID: hidden.ID()})
 
 	// It saves junk, and a liar hands out the pieces of a ciphertext that opens.
 	draft := s.Draft(100)
@@ -341,7 +342,7 @@ func TestTypeScriptBelievesOnlyAProvenAbsence(t *testing.T) {
 	drafts, _ := s.Trade(1, 100)
 	for _, v := range falseDenials(s) {
 		s.bad.set(v)
-		ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.bad), Verb: "read", ID: drafts[0].ID(), TimeoutMs: 500})
+		ts.expect(code.Unavailable, task{Profile: s.profile(t, bob, s.bad), Verb: "read", ID: drafts[0].ID(), TimeoutMs: 500})
 	}
 }
 
@@ -349,16 +350,16 @@ func TestTypeScriptRefusals(t *testing.T) {
 	s, ts := scripted(t, 7)
 	drafts, _ := s.Trade(1, 100)
 	id := drafts[0].ID()
-	ts.expect(code.UnknownID, request{Profile: s.profile(t, bob, s.good, s.bad), Verb: "read"})
-	ts.expect(code.NotAuthorized, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
+	ts.expect(code.UnknownID, task{Profile: s.profile(t, bob, s.good, s.bad), Verb: "read"})
+	ts.expect(code.NotAuthorized, task{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
 	s.Break(readtest.Faults{Down: inARow(0, 2)})
-	ts.expect(code.NotAuthorized, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
+	ts.expect(code.NotAuthorized, task{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
 
 	// Less than a quorum that is sure proves no refusal, least of all to the holder of a new grant.
 	unconfirmed := func(f readtest.Faults) {
 		t.Helper()
 		s.Break(f)
-		ts.expect(code.Unconfirmed, request{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
+		ts.expect(code.Unconfirmed, task{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: id})
 	}
 	unconfirmed(readtest.Faults{Down: inARow(0, 4)})
 	unconfirmed(readtest.Faults{Down: inARow(0, 2), Unsure: inARow(2, 1)})
@@ -369,10 +370,10 @@ func TestTypeScriptRefusals(t *testing.T) {
 
 	// Too few are honest to rebuild the trade, and too few deny it to be believed.
 	s.Break(readtest.Faults{Down: inARow(0, 3), Liars: inARow(3, 2), Lie: readtest.Liars["denies"]})
-	ts.expect(code.Unavailable, request{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id, TimeoutMs: brief.Milliseconds()})
+	ts.expect(code.Unavailable, task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id, TimeoutMs: brief.Milliseconds()})
 
 	s.bad.set(vice{receipt: func([]byte) ([]byte, error) { return nil, code.UnknownMember.Errorf("who?") }})
-	if got := ts.expect(code.UnknownMember, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}); got.Draft == nil {
+	if got := ts.expect(code.UnknownMember, task{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}); got.Draft == nil {
 		t.Error("a trade that a gateway saved and then refused is not called pending")
 	}
 
@@ -380,7 +381,7 @@ func TestTypeScriptRefusals(t *testing.T) {
 	path := filepath.Join(profile, "roster")
 	roster, err := os.ReadFile(path)
 	must(t, err, os.WriteFile(path, bytes.Replace(roster, []byte(`"bob"`), []byte(`"eve"`), 1), 0o600))
-	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "eve", Body: body})
+	ts.expect(code.BadConfig, task{Profile: profile, Verb: "prepare", To: "eve", Body: body})
 }
 
 // The forger is the only gateway, so the read can end in nothing but its deadline.
@@ -391,7 +392,7 @@ func TestTypeScriptTakesNoForgedRefusal(t *testing.T) {
 	ts.reads(profile, drafts[0].ID(), "any", drafts[0].Body)
 	for guess := range 4 {
 		attempts := s.forgeRefusals(drafts[0], guess)
-		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: 2000})
+		ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: 2000})
 		if attempts.Load() == 0 {
 			t.Error("the forger was never asked")
 		}
@@ -401,16 +402,16 @@ func TestTypeScriptTakesNoForgedRefusal(t *testing.T) {
 func TestTypeScriptRefusesADamagedDraft(t *testing.T) {
 	s, ts := scripted(t, 4)
 	profile := s.profile(t, ann, s.good)
-	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
 	draft[len(draft)-1] ^= 1
-	ts.expect(code.Malformed, request{Profile: profile, Verb: "save", Draft: draft})
+	ts.expect(code.Malformed, task{Profile: profile, Verb: "save", Draft: draft})
 }
 
 func TestTypeScriptRefusesAnExposedKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	profile := s.profile(t, ann, s.good)
 	must(t, os.Chmod(filepath.Join(profile, "key"), 0o644))
-	ts.expect(code.BadConfig, request{Profile: profile, Verb: "prepare", To: "bob", Body: body})
+	ts.expect(code.BadConfig, task{Profile: profile, Verb: "prepare", To: "bob", Body: body})
 }
 
 func TestTypeScriptNamesAGapOnlyIfEveryGatewayFails(t *testing.T) {
@@ -423,7 +424,7 @@ func TestTypeScriptNamesAGapOnlyIfEveryGatewayFails(t *testing.T) {
 		ts.reads(s.profile(t, bob, s.bad, s.good), drafts[0].ID(), "any", drafts[0].Body)
 	}
 	s.good.set(hiding)
-	ts.expect(code.WrittenOff, request{Profile: s.profile(t, bob, s.bad, s.good), Verb: "read", ID: drafts[0].ID()})
+	ts.expect(code.WrittenOff, task{Profile: s.profile(t, bob, s.bad, s.good), Verb: "read", ID: drafts[0].ID()})
 }
 
 func TestTypeScriptFailsOver(t *testing.T) {
@@ -450,7 +451,7 @@ func TestTypeScriptFailsOver(t *testing.T) {
 			case "forges committees":
 				alone = code.BadCommittee
 			}
-			ts.expect(alone, request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
+			ts.expect(alone, task{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
 
 			before := s.bad.count(committees)
 			s.good.set(vice{gate: func(context.Context, string) error { // so that the bad one has its turn
@@ -460,7 +461,7 @@ func TestTypeScriptFailsOver(t *testing.T) {
 				return nil
 			}})
 			profile := s.profile(t, ann, s.bad, s.good)
-			r := ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: patience.Milliseconds()})
+			r := ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body, PatienceMs: patience.Milliseconds()})
 			ts.reads(profile, r.ID, "any", body)
 		})
 	}
@@ -480,23 +481,23 @@ func TestTypeScriptWaitsAsTold(t *testing.T) {
 		}
 		return nil
 	}})
-	ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.good), Verb: "submit", To: "bob", Body: body})
 }
 
 func TestTypeScriptSettlesATradeInDoubt(t *testing.T) {
 	s, ts := scripted(t, 4)
 	profile := s.profile(t, ann, s.bad)
-	first := ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	first := ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body})
 	s.bad.set(vice{receipt: func([]byte) ([]byte, error) { return nil, code.Unavailable.Errorf("lost") }})
-	pending := ts.expect(code.Unavailable, request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
+	pending := ts.expect(code.Unavailable, task{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: brief.Milliseconds()})
 	s.bad.set(vice{})
 	for range 3 {
 		s.Handover()
 	}
-	if r := ts.saves(s.Genesis, request{Profile: profile, Verb: "save", Draft: pending.Draft}); r.Position != first.Position+1 {
+	if r := ts.saves(s.Genesis, task{Profile: profile, Verb: "save", Draft: pending.Draft}); r.Position != first.Position+1 {
 		t.Errorf("saved at position %d", r.Position)
 	}
-	if r := ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body}); r.Position != first.Position+2 || r.Epoch != 4 {
+	if r := ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body}); r.Position != first.Position+2 || r.Epoch != 4 {
 		t.Errorf("the next trade is at position %d of epoch %d", r.Position, r.Epoch)
 	}
 }
@@ -504,7 +505,7 @@ func TestTypeScriptSettlesATradeInDoubt(t *testing.T) {
 func TestTypeScriptTakesNoReceiptFromBeforeItsTradeWasMade(t *testing.T) {
 	s, ts := scripted(t, 4)
 	s.Handover()
-	submit := request{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}
+	submit := task{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}
 	ts.expect("", submit) // which pins the member to epoch 2
 	var forged atomic.Bool
 	s.bad.set(vice{receipt: func(genuine []byte) ([]byte, error) {
@@ -521,7 +522,7 @@ func TestTypeScriptTakesNoReceiptFromBeforeItsTradeWasMade(t *testing.T) {
 func TestTypeScriptPinsTheGatewaysKey(t *testing.T) {
 	s, ts := scripted(t, 4)
 	s.bad.Key = sign.NewKey().Public()
-	got := ts.expect(code.Unavailable, request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", TimeoutMs: brief.Milliseconds()})
+	got := ts.expect(code.Unavailable, task{Profile: s.profile(t, ann, s.bad), Verb: "lookup", TimeoutMs: brief.Milliseconds()})
 	if s.bad.count(committees) > 0 || !bytes.Contains([]byte(got.Message), []byte("does not hold the gateway's key")) {
 		t.Errorf("spoke to an impostor: %s", got.Message)
 	}
@@ -529,7 +530,7 @@ func TestTypeScriptPinsTheGatewaysKey(t *testing.T) {
 
 func TestTypeScriptFetchesACommitteeOnceForManyTrades(t *testing.T) {
 	s, ts := scripted(t, 4)
-	ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "burst", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.good), Verb: "burst", To: "bob", Body: body})
 	if got := s.good.count(committees); got != 1 {
 		t.Errorf("%d fetches for eight trades", got)
 	}

@@ -25,25 +25,25 @@ func robbed(t *testing.T) (s *site, p *thief, early *readtest.Block, ts *script,
 	t.Parallel()
 	s, p, early = newRobbedSite(t)
 	ts, profile = newScript(t), s.profile(t, ann, s.bad)
-	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body})
 	return s, p, early, ts, profile
 }
 
 func TestTypeScriptTakesNoForgedReceiptForAKeptDraft(t *testing.T) {
 	s, thief, early, ts, profile := robbed(t)
-	draft := ts.expect("", request{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
 	s.Break(readtest.Faults{Liars: 0b11, Lie: func(*read.Query, *read.Holding, *read.Disclosure) {}})
 	thief.usesOldVotingKeys(s, early)
 	for thief.count(reads) < 3 {
-		ts.expect(code.Unavailable, request{Profile: profile, Verb: "save", Draft: draft, TimeoutMs: 1000})
+		ts.expect(code.Unavailable, task{Profile: profile, Verb: "save", Draft: draft, TimeoutMs: 1000})
 	}
 
 	// A true receipt of an earlier epoch takes only a threshold of honest dealers.
 	thief.forge.Store(nil)
-	first := ts.saves(s.Genesis, request{Profile: profile, Verb: "save", Draft: draft})
+	first := ts.saves(s.Genesis, task{Profile: profile, Verb: "save", Draft: draft})
 	s.Handover()
 	s.Break(readtest.Faults{Liars: 0b11, Lie: readtest.Liars["someone else"], Down: 0b1100})
-	if again := ts.saves(s.Genesis, request{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: draft}); again.Position != first.Position {
+	if again := ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.good), Verb: "save", Draft: draft}); again.Position != first.Position {
 		t.Errorf("one draft has the positions %d and %d", first.Position, again.Position)
 	}
 }
@@ -63,14 +63,14 @@ func TestTypeScriptIsNotFooledByOldChainShares(t *testing.T) {
 	for range 3 {
 		s.Handover()
 	}
-	if r := ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body}); r.Epoch != s.Epoch() {
+	if r := ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body}); r.Epoch != s.Epoch() {
 		t.Errorf("once the thief is gone, a trade is saved in epoch %d", r.Epoch)
 	}
 }
 
 func TestTypeScriptTakesNoForgedLookUp(t *testing.T) {
 	s, thief, early, ts, profile := robbed(t)
-	lookup := request{Profile: profile, Verb: "lookup", ID: early.Manifest.ID(0)}
+	lookup := task{Profile: profile, Verb: "lookup", ID: early.Manifest.ID(0)}
 	ts.saves(s.Genesis, lookup)
 	thief.misdates(s, early)
 	lookup.TimeoutMs = 1000
@@ -82,7 +82,7 @@ func TestTypeScriptTakesNoForgedLookUp(t *testing.T) {
 // fooled reports whether a member takes a receipt from the thief, who is its only gateway.
 func (s *script) fooled(profile string) bool {
 	var got reply
-	must(s.T, s.in.Encode(request{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 2000}), s.out.Decode(&got))
+	must(s.T, s.in.Encode(task{Profile: profile, Verb: "submit", To: "bob", Body: body, TimeoutMs: 2000}), s.out.Decode(&got))
 	return got.Code == ""
 }
 
@@ -105,13 +105,13 @@ func TestTypeScriptWithANewRosterIsNotFooledByOldChainShares(t *testing.T) {
 	thief.set(vice{})
 	s.Handover()
 	s.Handover()
-	ts.saves(s.Genesis, request{Profile: profile + "/.", Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: profile + "/.", Verb: "submit", To: "bob", Body: body})
 }
 
 func TestTypeScriptTakesNoForgedTip(t *testing.T) {
 	t.Parallel()
 	g, early := newRobbedGrid(t)
-	ts, submit := newScript(t), request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
+	ts, submit := newScript(t), task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
 	g.setBoth(g.forgesTheTip(early))
 	for g.calls(api.GatewayServiceTipProcedure) < 3 {
 		ts.expect(code.Unavailable, submit)
@@ -129,7 +129,7 @@ func TestTypeScriptTakesNoForgedWriteOff(t *testing.T) {
 	s.Handover()
 	thief.writesOffTheFirstTrade(s, early)
 	for thief.count(api.GatewayServiceRegistryProcedure) < 3 {
-		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
+		ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
 	}
 }
 
@@ -140,14 +140,14 @@ func TestTypeScriptTakesNoWriteOffByThePinsClosingBlock(t *testing.T) {
 	s.pinRoster(t, profile, 0)
 	thief.writesOffByTheClosing(t, s)
 	for thief.count(api.GatewayServiceRegistryProcedure) < 3 {
-		ts.expect(code.Unavailable, request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
+		ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: early.Manifest.ID(0), TimeoutMs: 1000})
 	}
 }
 
 func TestTypeScriptTakesNoTipByAForgedClosingBlock(t *testing.T) {
 	t.Parallel()
 	g, early := newRobbedGrid(t)
-	ts, submit := newScript(t), request{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
+	ts, submit := newScript(t), task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body, TimeoutMs: 1000}
 	forging, _ := g.forgesTheClosing(t, func(h *ledger.Header) { h.Roster = early.Header.Roster })
 	g.setBoth(forging)
 	for g.calls(api.GatewayServiceTipProcedure) < 3 {
@@ -160,7 +160,7 @@ func TestTypeScriptTakesNoTipByAForgedClosingBlock(t *testing.T) {
 
 func TestTypeScriptReadsByNoForgedReceipt(t *testing.T) {
 	s, thief, early, ts, profile := robbed(t)
-	reading := request{Profile: profile, Verb: "read", ID: early.Manifest.ID(0)}
+	reading := task{Profile: profile, Verb: "read", ID: early.Manifest.ID(0)}
 	ts.expect("", reading)
 	thief.misdates(s, early)
 	reading.TimeoutMs = 1000
@@ -176,7 +176,7 @@ func TestTypeScriptReadsByNoForgedReceiptOfThePinsOwnEpoch(t *testing.T) {
 	_, early := w.Trade(1, 100)
 	thief := newThief(t, w)
 	s, ts := &site{World: w, bad: thief.fake}, newScript(t)
-	reading := request{Profile: s.profile(t, ann, s.bad), Verb: "read", ID: early.Manifest.ID(0)}
+	reading := task{Profile: s.profile(t, ann, s.bad), Verb: "read", ID: early.Manifest.ID(0)}
 	ts.expect("", reading)
 	s.Handover()
 	s.Handover()
@@ -191,7 +191,7 @@ func TestTypeScriptReadsByNoForgedReceiptOfThePinsOwnEpoch(t *testing.T) {
 func TestTypeScriptForgetsAFalsePastCommittee(t *testing.T) {
 	t.Parallel()
 	s, thief, id := newSiteWithAFalsePast(t)
-	ts, lookup := newScript(t), request{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
+	ts, lookup := newScript(t), task{Profile: s.profile(t, ann, s.bad), Verb: "lookup", ID: id, TimeoutMs: 1000}
 	for thief.count(api.GatewayServiceLookupProcedure) < 2 {
 		ts.expect(code.Unavailable, lookup)
 	}
@@ -226,5 +226,5 @@ func TestTypeScriptNewcomerIsNotFooledByOldChainShares(t *testing.T) {
 	for range 3 {
 		s.Handover()
 	}
-	ts.saves(s.Genesis, request{Profile: profile, Verb: "submit", To: "bob", Body: body})
+	ts.saves(s.Genesis, task{Profile: profile, Verb: "submit", To: "bob", Body: body})
 }

@@ -70,6 +70,12 @@ export class Headers {
     return bounds.under;
   }
 
+  /** Returns what firstUnder has found, if it has. */
+  knownFirstUnder(number: number): Header | undefined {
+    const bounds = this.#bounds.get(number);
+    return bounds && bounds.under.height - bounds.before === 1 ? bounds.under : undefined;
+  }
+
   /** Returns the version of the protocol under which a block was sealed. */
   async versionAt({ epoch }: Header, rest: Deadline): Promise<number> {
     const { summary } = await this.calls.run("listing", rest(), (service) => this.proofs.committee(service, Math.max(epoch, 1)));

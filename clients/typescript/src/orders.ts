@@ -10,7 +10,7 @@ import type { Headers } from "./headers.js";
 import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
 import { OldReferences } from "./oldrefs.js";
 import type { Options } from "./options.js";
-import type { OrderKey } from "./orderkey.js";
+import { KEY_LEAD_MS, type OrderKey } from "./orderkey.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
 import type { Period, Roster } from "./roster.js";
@@ -61,6 +61,20 @@ export class Orders {
   /** Returns the ID that a card gives a key. */
   idOf(key: OrderKey, keys = this.keys[0]): string {
     return hex(slotId(keys.slot(this.proofs.verifier.ledger, key.birth, key.text)));
+  }
+
+  /** Returns the time for a new key. Just after a lost key was replaced that is up to ten minutes ahead, where no lost card can have saved it. */
+  newKeyTime(): Date {
+    const [now, roster, own] = [this.proofs.clock.now(), this.rosters.roster, this.keys[0].address.sign];
+    const cards = roster?.cardsOf(roster.nameOf(own) ?? "") ?? [];
+    const earlier = cards.slice(
+      0,
+      cards.findIndex(({ sign }) => equal(sign, own)),
+    );
+    const lost = earlier.findLast(({ sign }) => !this.#keysOf(sign));
+    if (!lost) return new Date(now);
+    const retiredMs = (this.headers.knownFirstUnder(lost.until)?.timeMs ?? now) + 1000; // a key's time has whole seconds
+    return new Date(Math.max(now, Math.min(retiredMs, now) + KEY_LEAD_MS));
   }
 
   async place(order: Intent, rest: Deadline): Promise<Placed> {
@@ -200,7 +214,13 @@ export class Orders {
       "unknown_member",
       "the counterparty's keys are not the ones in force",
     );
-    return sign(to, ableToSettle(bodyOf(order, keys.address, to), keys.address.sign, to.sign));
+    const body = bodyOf(order, keys.address, to);
+    ensure(
+      equal(body, bodyOf(order, keys.address, to)),
+      "malformed",
+      "the order's body differs from call to call, so no repeat would be known",
+    );
+    return sign(to, ableToSettle(body, keys.address.sign, to.sign));
   }
 
   /** Gives no answer for a trade that was saved after its card's retirement, since the next card may have passed that slot already. */
@@ -237,6 +257,7 @@ export class Orders {
     const inForce = headerOf(receipt).roster;
     const verdict = inForce.number > 0 && (await this.rosters.covering(inForce, rest)).verdict({ ...trade, roster: inForce });
     if (typeof verdict !== "object" || !equal(trade.author, address.sign)) throw ended(receipt);
+    if (!receipt.repeated && order.to !== undefined) return receipt;
     const sameParty = order.to !== undefined && (await this.#nameOf(order.to, rest)) === verdict.to;
     if (sameParty && equal(bodyOf(order, address, trade.to), trade.body)) return receipt;
     throw new FinalError("replayed", "that binds, with another counterparty or body; a new order needs a new key", receipt);

@@ -8,7 +8,7 @@ import { type Draft, KEYED_FORMAT, partyTags, pointSecret, readFirstPlaintext, r
 import { encodeRows } from "./erasure.js";
 import { Fn, G, Hs, Hs4, IDENTITY, parseKey, parsePoint, parseScalar, type Point, scalarBytes, scalarOfHash } from "./group.js";
 import { threshold, times, validSeats, valueAt, verify } from "./group.js";
-import { digits, integer, listOf, object, omitted, parseStrictly } from "./json.js";
+import { digits, integer, listOf, object, omitted, parseStrictly, string } from "./json.js";
 import { type Access, firstCounterpartyKey, orderSecret, readerTag, Role, serialOf } from "./keys.js";
 import { type Bytes, bytes, checking, decode, Decoder, ensure, equal, H, H4, isZero, join, list, pathRoot } from "./wire.js";
 import { range, treeRoot, u32, u64, u8, unhex } from "./wire.js";
@@ -193,6 +193,7 @@ const word = digits(32);
 const shareShape = object({
   scope: object({ ledger: word, epoch: integer, seats: integer }),
   commitment: object({
+    form: omitted(string, "first"),
     roster: omitted(integer, 0),
     birth: integer,
     class: integer,
@@ -215,8 +216,8 @@ export function checkShare(json: string): void {
   const step = (holds: unknown, reason: string) => ensure(holds, "bad_share", reason);
   checking("bad_share", () => {
     const { scope: given, commitment: c, t, k, proof, seat, key_share, piece, path } = parseStrictly(json, shareShape);
-    const [scope, keyed] = [{ ...given, ledger: unhex(given.ledger) }, c.serial !== ""];
-    step(keyed ? k !== "" : k === "" && c.roster === 0, "the share has parts of both forms");
+    const [scope, keyed] = [{ ...given, ledger: unhex(given.ledger) }, c.form === "keyed"];
+    step(keyed || (c.form === "first" && !k && !c.serial && !c.roster), "the share is of neither form");
     const encoded = join(u32(c.birth), u8(c.class), ...[c.r, ...c.readers, c.serial, c.binding].map(unhex));
     const m = decode(encoded, (d) => readCommitment(d, { keyed, roster: c.roster }));
     step(m.birth === c.birth && m.sizeClass === c.class, "the commitment is out of range");
@@ -227,11 +228,11 @@ export function checkShare(json: string): void {
     step(z.length === threshold(scope.seats), "the proof has the wrong degree");
     step(unhex(piece).length === pieceSize(m, m.sizeClass, scope.seats), "the piece has the wrong size");
     ensure(R && T, "bad_share", "R or T is no point");
+    const blind = keyed ? T.add(orderTerm(scope, m, unhex(t), unhex(k))) : T;
     const d = scalarOfHash(commitmentDigest(scope, m));
     const digest = H("key-share", unhex(key_share), scalarBytes(Fn.create(valueAt(z, seat + 1) - d * f!)));
     const root = pathRoot(leaf(seat, digest, unhex(piece)), path.map(unhex), seat, scope.seats);
     step(root.length && equal(bind(unhex(t), keyed ? unhex(k) : undefined, root), m.binding), "the share does not give the binding");
-    const blind = keyed ? T.add(orderTerm(scope, m, unhex(t), unhex(k))) : T;
     step(G.multiplyUnsafe(z[0]).equals(blind.add(R.multiplyUnsafe(d))), "the schnorr proof of r fails");
   });
 }
@@ -239,6 +240,6 @@ export function checkShare(json: string): void {
 /** Returns e·K, by which a share proves that its author holds the key of the trade's ID. */
 function orderTerm(scope: Scope, m: Commitment, T: Bytes, K: Bytes): Point {
   const point = parseKey(K);
-  ensure(point && equal(serialOf(m.birth, K), m.serial!), "bad_share", "K is no key, or does not give the serial");
+  ensure(point && equal(serialOf(m.birth, K), m.serial!), "bad_share", "the order's point K is no key, or does not give the serial");
   return point.multiplyUnsafe(challenge(scope, m, T, K));
 }

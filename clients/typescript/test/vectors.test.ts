@@ -42,35 +42,36 @@ for (const v of vectors("protocol/read", "answers")) {
   });
 }
 
-test("batch", () => {
-  const [v] = vectors("protocol/batch", "batches");
-  const [scope, header, certificate] = [
-    scopeOf(v.scope),
-    decode(unhex(v.header), readBatchHeader),
-    decode(unhex(v.certificate), readCertificate),
-  ];
-  checkCertificate(scope, v.signing_keys.map(unhex), header, certificate);
-  for (const j of range(header.count)) assert.equal(holders(certificate, j).length >= 5, has(unhex(v.accepted), j));
+for (const file of ["batches", "keyed-batches"])
+  test(file, () => {
+    const [v] = vectors("protocol/batch", file);
+    const [scope, header, certificate] = [
+      scopeOf(v.scope),
+      decode(unhex(v.header), readBatchHeader),
+      decode(unhex(v.certificate), readCertificate),
+    ];
+    checkCertificate(scope, v.signing_keys.map(unhex), header, certificate);
+    for (const j of range(header.count)) assert.equal(holders(certificate, j).length >= 5, has(unhex(v.accepted), j));
 
-  const manifest = unhex(v.manifest);
-  const classes = checkManifest(scope, header, manifest);
-  const columns: Bytes[] = v.columns.map(unhex);
-  const pieces = columns.map((column, seat) =>
-    range(header.count).map((j) => pieceOfColumn(scope.ledger, header, classes, seat, j, column)),
-  );
-  assert.deepEqual(
-    pieces.map((row) => join(...row)),
-    columns,
-  );
-  assert.deepEqual(pieceOfRun(header, 6, 0, decode(unhex(v.first_run), readRun)), pieces[6][0]);
+    const manifest = unhex(v.manifest);
+    const classes = checkManifest(scope, header, manifest);
+    const columns: Bytes[] = v.columns.map(unhex);
+    const pieces = columns.map((column, seat) =>
+      range(header.count).map((j) => pieceOfColumn(scope.ledger, header, classes, seat, j, column)),
+    );
+    assert.deepEqual(
+      pieces.map((row) => join(...row)),
+      columns,
+    );
+    assert.deepEqual(pieceOfRun(header, 6, 0, decode(unhex(v.first_run), readRun)), pieces[6][0]);
 
-  everyByteMatters(manifest, /bad_batch|malformed/, (changed) => checkManifest(scope, header, changed));
-  everyByteMatters(unhex(v.first_run), /bad_batch|malformed/, (changed) => pieceOfRun(header, 6, 0, decode(changed, readRun)));
-  everyByteMatters(columns[6], "bad_batch", (changed) => pieceOfColumn(scope.ledger, header, classes, 6, 0, changed));
-  everyByteMatters(header.fingerprint, "bad_batch", (fingerprint) =>
-    pieceOfColumn(scope.ledger, { ...header, fingerprint }, classes, 6, 0, columns[6]),
-  );
-});
+    everyByteMatters(manifest, /bad_batch|malformed/, (changed) => checkManifest(scope, header, changed));
+    everyByteMatters(unhex(v.first_run), /bad_batch|malformed/, (changed) => pieceOfRun(header, 6, 0, decode(changed, readRun)));
+    everyByteMatters(columns[6], "bad_batch", (changed) => pieceOfColumn(scope.ledger, header, classes, 6, 0, changed));
+    everyByteMatters(header.fingerprint, "bad_batch", (fingerprint) =>
+      pieceOfColumn(scope.ledger, { ...header, fingerprint }, classes, 6, 0, columns[6]),
+    );
+  });
 
 test("seal", () => {
   const v = vectors("protocol/seal", "seal");
@@ -91,6 +92,7 @@ const messages: Record<string, RegExp> = {
   seal: /seal|did not sign/,
   batch: /not the one certified/,
   acks: / ack/,
+  roster: /another roster/,
 };
 
 for (const { name, failure, id, position, receipt } of ledger.receipts) {
@@ -100,6 +102,24 @@ for (const { name, failure, id, position, receipt } of ledger.receipts) {
     assert.deepEqual([check().id, check().position], [id, position]);
   });
 }
+
+const keyed = vectors("protocol/ledger", "keyed-receipts");
+const keyedGenesis = JSON.stringify({ id: keyed.ledger, ...keyed.genesis });
+const keyedVerifier = new Verifier(parseGenesis(keyedGenesis));
+keyed.committees.forEach((committee: string) => keyedVerifier.committees.advance(unhex(committee)));
+
+for (const { name, failure, id, position, receipt } of keyed.receipts) {
+  test(`keyed receipt: ${name}`, () => {
+    const check = () => keyedVerifier.receipt(parseProof(unhex(receipt)));
+    if (failure) return assert.throws(check, { code: "bad_receipt", message: messages[failure] });
+    assert.deepEqual([check().id, check().position], [id, position]);
+  });
+}
+
+test("a keyed receipt is the same in JSON and in binary, and every byte of it matters", () => {
+  assert.deepEqual(verifyReceipt(keyedGenesis, unhex(keyed.binary)).toJSON(), keyed.file);
+  everyByteMatters(unhex(keyed.receipts[0].receipt), "bad_receipt", (changed) => keyedVerifier.receipt(parseProof(changed)));
+});
 
 test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_receipt", (changed) => verifier.receipt(parseProof(changed))));
 
