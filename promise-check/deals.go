@@ -1,9 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -117,7 +117,7 @@ func claimOf(o *deal.Offer) *claim {
 func (m *market) saveBody(author, to member, body []byte, c *claim) {
 	d := must(author.Prepare(to.Address(), body))
 	m.record.end(m.record.begin(event{Op: "draft", Who: author.name, To: to.name, ID: d.ID(), Content: content(author.name, to.name, body), Claim: c}), nil)
-	m.saveAtLast(trade{id: d.ID(), author: author, to: to}, d)
+	m.saveAtLast(trade{id: d.ID(), author: author, to: to}, sendingDraft(d))
 }
 
 // persist repeats a call until it succeeds, and records each failure. It gives up on a refusal, or once the run is abandoned.
@@ -136,10 +136,12 @@ func (m *market) persist(e event, do func(context.Context) error) bool {
 
 // agree makes a deal, and returns its offer once that is saved.
 func (m *market) agree(maker, taker member, terms deal.Terms) *deal.Offer {
-	return m.accept(maker, taker, func(ctx context.Context) (*deal.Offer, error) { return deal.Propose(ctx, maker.Member, terms) })
+	key := maker.NewKey()
+	return m.accept(maker, taker, func(ctx context.Context) (*deal.Offer, error) { return deal.ProposeOnce(ctx, maker.Member, key, terms) })
 }
 
 // accept has one party make an offer, and the other accept it. One time in five, the command is first killed while it accepts.
+// Most acceptances have a dated key, and the rest go by the offer alone.
 func (m *market) accept(maker, taker member, propose func(context.Context) (*deal.Offer, error)) (offer *deal.Offer) {
 	proposed := m.persist(event{Op: "deal", Who: maker.name}, func(ctx context.Context) (err error) {
 		offer, err = propose(ctx)
@@ -149,15 +151,17 @@ func (m *market) accept(maker, taker member, propose func(context.Context) (*dea
 		return nil
 	}
 	draft := m.record.begin(event{Op: "draft", Who: taker.name, To: maker.name, Content: content(taker.name, maker.name, must(offer.Body())), Claim: claimOf(offer)})
+	key, accepting := "", []any{"deal", "accept", "--profile", m.cluster.path("members", taker.name)}
+	if rand.N(5) > 0 {
+		key = taker.NewKey()
+		accepting = append(accepting, "--ref", key)
+	}
 	if rand.N(5) == 0 {
-		m.killAfter(context.Background(), rand.N(500*time.Millisecond), must(json.Marshal(offer)), "deal", "accept", "--profile", m.cluster.path("members", taker.name), "-")
+		m.killAfter(context.Background(), rand.N(500*time.Millisecond), must(json.Marshal(offer)), append(accepting, "-")...)
 	}
 	var receipt *client.Receipt
 	accepted := m.persist(event{Op: "deal", Who: taker.name}, func(ctx context.Context) (err error) {
-		receipt, err = deal.Accept(ctx, m.outbox(taker), offer)
-		if receipt != nil && errors.Is(err, client.ErrReplayed) {
-			return nil
-		}
+		receipt, _, err = deal.AcceptUnder(ctx, m.outbox(taker), offer, cmp.Or(key, offer.Reference()))
 		return err
 	})
 	if receipt != nil {

@@ -204,9 +204,9 @@ func (p *play) lyingGateways() {
 func (p *play) convict(g process) {
 	conviction := regexp.MustCompile(`proven to have forged.*"gateway":"` + g.Name + `"`)
 	proven := await(time.Minute, func() bool {
-		d, t := p.load.draftOf(pick(p.load.honest), bodyOf(client.MaxBody), 0)
-		if p.load.save(event{Op: "save", Via: g.Name, Must: "P15 P32"}, t, d).Code != "" {
-			p.load.running.Go(func() { p.load.saveAtLast(t, d) })
+		send, t := p.load.draftOf(pick(p.load.honest), bodyOf(client.MaxBody))
+		if p.load.save(event{Op: "save", Via: g.Name, Must: "P15 P32"}, t, send).Code != "" {
+			p.load.running.Go(func() { p.load.saveAtLast(t, send) })
 		}
 		return slices.ContainsFunc(p.nodes, func(n process) bool { return conviction.Match(n.logFrom(0)) })
 	})

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	crand "crypto/rand"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -19,7 +18,7 @@ type order struct {
 
 func (l *load) newOrder(author, to string) *order {
 	b := body()
-	return &order{author, to, crand.Text(), b, l.record.begin(event{Op: "draft", Who: author, To: to, Content: content(author, to, b)})}
+	return &order{author, to, newKey(), b, l.record.begin(event{Op: "draft", Who: author, To: to, Content: content(author, to, b)})}
 }
 
 func (l *load) submitting(o *order) []any {
@@ -82,7 +81,6 @@ func (p *play) replacedKey() {
 			}
 			orders = append(orders, o)
 		}
-		time.Sleep(3 * time.Second) // a trade that is in flight at the removal would rightly bind nobody, and be made again
 
 		thief := m
 		p.replaceKey(robbed)
@@ -112,7 +110,7 @@ func (p *play) replaceKey(name string) {
 	check(p.decree(p.record, "admit-member", card))
 }
 
-// shutOut has a retired key read one of its own trades and save another, through each gateway. No draft is
+// shutOut has a retired key read one of its own trades and save others, as a draft and as an order, through each gateway. No draft is
 // recorded, so the judge also notices if that trade reaches the ledger.
 func (l *load) shutOut(thief, to member, id client.ID) {
 	for _, g := range l.cluster.gateways {
@@ -123,6 +121,10 @@ func (l *load) shutOut(thief, to member, id client.ID) {
 		})
 		l.record.call(e, mustTimeout, func(ctx context.Context, _ *event) error {
 			_, err := thief.Via(g.Name).Save(ctx, must(thief.Prepare(to.Address(), body())))
+			return err
+		})
+		l.record.call(e, mustTimeout, func(ctx context.Context, _ *event) error {
+			_, err := sendingOrder(newKey(), to, body())(ctx, thief.Via(g.Name))
 			return err
 		})
 	}

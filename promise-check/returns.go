@@ -174,12 +174,12 @@ func (p *play) requireSaving(promises string) {
 	var saving sync.WaitGroup
 	for range 8 {
 		saving.Go(func() {
-			d, t := p.load.draft(pick(p.load.honest), 0)
-			if p.load.save(event{Op: "save", Must: promises}, t, d).Code == "" {
+			send, t := p.load.draft(pick(p.load.honest))
+			if p.load.save(event{Op: "save", Must: promises}, t, send).Code == "" {
 				p.load.read(event{ID: t.id, Must: "B7 P7"}, t.to)
 				return
 			}
-			p.load.running.Go(func() { p.load.saveAtLast(t, d) })
+			p.load.running.Go(func() { p.load.saveAtLast(t, send) })
 		})
 	}
 	saving.Wait()

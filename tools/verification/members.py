@@ -40,9 +40,8 @@ def saved():
 
 def trader(m):
     wait(1 + m / 4)
-    for ref in range(10**6):
-        if now() > END:
-            return
+    while now() <= END:
+        ref = must("key").strip()
         t = dict(author=f"b{m}", to=f"b{m + 4}", body=(MARK + os.urandom(16).hex()) * 33, tries=0, sent=now())
         record["trades"].append(t)
         while "receipt" not in t and now() < END + DRAIN:
