@@ -8,6 +8,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/storage/profiles"
 )
@@ -58,10 +60,10 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 		t.Error("a trade that was saved in time lost its receipt")
 	}
 
-	// A gateway that held a split back has it saved after the retirement.
-	draft, err := g.ledger.UnmarshalDraft(relayed.Draft)
-	must(t, err)
-	_, err = g.as(readtest.Author).Save(within(t, ample), draft)
+	// Another client ignores the retirement, and has the draft saved under the new roster.
+	var draft share.Draft
+	must(t, wire.Unmarshal(relayed.Draft, &draft))
+	_, err := g.Save(0, g.Splitter().Split(&draft))
 	must(t, err)
 	ts.expect(code.UnknownMember, relayed)
 
@@ -70,13 +72,25 @@ func TestTypeScriptSendsNoDraftToARetiredKey(t *testing.T) {
 	ts.saves(g.Genesis, inTime)
 }
 
-func TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage(t *testing.T) {
+func TestTypeScriptSavesNothingForAKeyThatIsRetiredInAnOutage(t *testing.T) {
+	t.Parallel()
+	g, ts := newGrid(t), newScript(t)
+	profile := g.install(ann)
+	draft := ts.expect("", task{Profile: profile, Verb: "prepare", To: "bob", Body: body}).Draft
+	g.retireInAnOutage()
+	if got := ts.expect(code.UnknownMember, task{Profile: profile, Verb: "save", Draft: draft}); g.end() > 0 {
+		t.Errorf("the trade was saved for a retired key: %s", got.Message)
+	}
+}
+
+func TestTypeScriptFollowsANameWhoseKeyIsRetiredInAnOutage(t *testing.T) {
 	t.Parallel()
 	g, ts := newGrid(t), newScript(t)
 	g.retireInAnOutage()
-	got := ts.expect(code.UnknownMember, task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body})
-	if blocks := g.Blocks(); blocks[len(blocks)-1].Header.End() > 1 {
-		t.Errorf("the trade was saved for a retired key: %s", got.Message)
+	receipt := ts.saves(g.Genesis, task{Profile: g.install(ann), Verb: "submit", To: "bob", Body: body})
+	heir, _ := g.start(g.install(newBob))
+	if _, err := heir.Read(within(t, ample), receipt.ID); err != nil || g.end() != 1 {
+		t.Errorf("%d trades were saved, and bob's new keys get %v", g.end(), err)
 	}
 }
 
