@@ -6,11 +6,13 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -175,7 +177,17 @@ func TestTypeScriptStopsAtACardThatItCannotAsk(t *testing.T) {
 	ts.answers(g, withdrawing(profile, earlier), 0, code.LostKey)
 	ts.answers(g, placing(profile, "order-17"), 0, code.LostKey)
 	ts.answers(g, placing(profile, keyAt(retired.Add(10*time.Minute), "just in time")), 0, code.LostKey)
+
+	// A new key is dated past the limit, so it needs a later block. The dealers seal one only once they are asked again.
 	time.Sleep(time.Until(retired.Add(time.Second)))
+	tips := g.calls(api.GatewayServiceTipProcedure)
+	seal := sync.OnceFunc(func() { emptyBlock(g.World) })
+	g.setBoth(vice{gate: func(context.Context, string) error {
+		if g.calls(api.GatewayServiceTipProcedure) > tips+2 {
+			seal()
+		}
+		return nil
+	}})
 	ts.answers(g, placing(profile, ts.expect("", task{Profile: profile, Verb: "newKey"}).Key), 2, "")
 
 	gopher, _ := g.start(profile)

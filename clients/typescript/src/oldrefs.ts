@@ -2,7 +2,7 @@
 
 import { type Bytes, checking, decode, ensure, H, hex, range, SealedError, u32, equal, utf8 } from "./wire.js";
 
-const MARK_BYTES = 16;
+const MARK_BYTES = 12;
 const ID_BYTES = 20;
 /** A mark, an ID, and whether the trade is known to bind nobody. */
 const ENTRY_BYTES = MARK_BYTES + ID_BYTES + 1;
