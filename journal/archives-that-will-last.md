@@ -29,12 +29,14 @@ leads to a trial put of one byte, and the verdict is whether that gets a version
 
 ## Two names
 
-Comparing resolved paths or device numbers finds a link, and misses a second address or a second mount of one export. A token finds them all. Three details took thought.
+Comparing resolved paths or device numbers finds a link, and misses a second address or a second mount of one export. A token finds them all. Four details took thought.
 
 - A token with a fixed name would be put once. But an operator who fills the new archive with a copying tool carries it along, and the move would never end. So the name is random,
   and a token that both archives list is replaced after one wait.
 - Each archive has a loop of its own, so that a dead one holds up no other. So a check asks only its own archive: the first to take a token holds it, and the other looks for it.
 - If neither takes a put, nothing is known, and a full bucket under two names would pass for a finished move. So both count as unsafe until one takes a token.
+- The first form passed its tests and the reviewer's script, and was still wrong. A bucket that had been emptied, or had forgotten the put, lacked the token under both names, and so
+  passed for two places. `TestNothingIsDroppedWithoutATrueCopyThatWillLast` found that on its first run. Now the holder must still list the token, and a drop needs the other's answer about that same token.
 
 The cost is one byte for each start of a node that has two archives, and one listing for each check.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A token with a random name is put into one and sought in the other. See [archives-that-will-last](../archives-that-will-last.md).
 
-**Tests.** `TestAMoveToTheSamePlaceUnderAnotherNameNeverLooksFinished`, `TestAnArchiveThatWasCopiedIntoTheOtherIsNotTakenForIt`.
+**Tests.** `TestAMoveToTheSamePlaceUnderAnotherNameNeverLooksFinished`, `TestAnArchiveThatWasCopiedIntoTheOtherIsNotTakenForIt`, `TestNothingIsDroppedWithoutATrueCopyThatWillLast`.
 
 **What is left.** An archive in a subfolder of the other is a separate place by this test, and is lost with it. The guide forbids it.

@@ -179,6 +179,9 @@ func (d *dropper) drop(r *volume.Record) error {
 			return err
 		}
 	}
+	if len(d.Reader.Sites) > 1 && !d.twins.areApart() {
+		return errors.New("the two archives have yet to be told apart")
+	}
 	if err := d.checkContinuity(); err != nil {
 		return err
 	}

@@ -31,59 +31,82 @@ func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
 // Their names cannot tell. So a token, which is a file with a random name, is put into one and sought in the other.
 // A check asks only the archive that it is about, so one that is dead holds up no other.
 type twins struct {
-	mu     sync.Mutex
-	holder *cold.Site // where the token was put, or nil if there is none
-	token  string
+	mu    sync.Mutex
+	token *token // or nil
+	same  bool   // the other archive listed the last token that was sought there
+}
+
+type token struct {
+	name   string
+	holder *cold.Site
 	put    time.Time
-	same   bool // the other archive listed the last token that was sought there
+	apart  bool // the other archive has answered without it; twins.mu guards this
 }
 
 var errTwins = fmt.Errorf("both entries of archives lead to one place, so clearing out either would empty both; "+
 	"name another place, or only one: %w", archive.ErrUnsafe)
 
-// check fails with [archive.ErrUnsafe] if a site is the other one, or if neither takes a token.
-// A token that both list is replaced after a while, since a copy of one archive into the other carries it along.
+// check fails with [archive.ErrUnsafe] if a site is the other one, or if neither keeps a token. A token that its holder has lost
+// is replaced. So is one that both list, after it has lasted a while, since a copy of one archive into the other carries it along.
 func (t *twins) check(ctx context.Context, site *cold.Site, lasts time.Duration) error {
-	holder, token := t.current(lasts)
-	if holder == nil {
-		token, err := site.PutToken(ctx)
+	for range 2 {
+		current, err := t.current(ctx, site, lasts)
 		if err != nil {
 			return fmt.Errorf("it cannot be told from the other archive until one of them takes a file (%v): %w", err, archive.ErrUnsafe)
 		}
-		t.adopt(site, token)
-		return t.check(ctx, site, lasts)
-	}
-	if holder != site {
-		same, err := site.HasToken(ctx, token)
+		has, err := site.HasToken(ctx, current.name)
 		if err != nil {
 			return err
 		}
-		t.mu.Lock()
-		t.same = same
-		t.mu.Unlock()
+		valid, same := t.note(current, site, has)
+		if valid && same {
+			return errTwins
+		} else if valid {
+			return nil
+		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.same {
-		return errTwins
-	}
-	return nil
+	return fmt.Errorf("it takes a file and does not list it: %w", archive.ErrUnsafe)
 }
 
-func (t *twins) current(lasts time.Duration) (holder *cold.Site, token string) {
+// current returns the token. If there is none, it puts one into a site.
+func (t *twins) current(ctx context.Context, site *cold.Site, lasts time.Duration) (*token, error) {
+	t.mu.Lock()
+	if t.token != nil && t.same && time.Since(t.token.put) > lasts {
+		t.token = nil
+	}
+	current := t.token
+	t.mu.Unlock()
+	if current != nil {
+		return current, nil
+	}
+	name, err := site.PutToken(ctx)
+	if err != nil {
+		return nil, err
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.same && time.Since(t.put) > lasts {
-		t.holder = nil
+	if t.token == nil { // or else the other archive has taken one meanwhile
+		t.token = &token{name: name, holder: site, put: time.Now()}
 	}
-	return t.holder, t.token
+	return t.token, nil
 }
 
-// adopt makes a token the current one, unless the other archive has taken one meanwhile.
-func (t *twins) adopt(site *cold.Site, token string) {
+// note takes in whether a site lists a token. The answer is not valid if the holder has lost it.
+func (t *twins) note(sought *token, site *cold.Site, has bool) (valid, same bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.holder == nil {
-		t.holder, t.token, t.put = site, token, time.Now()
+	switch {
+	case site != sought.holder:
+		t.same, sought.apart = has, !has
+	case !has && t.token == sought:
+		t.token = nil
 	}
+	return has || site != sought.holder, t.same
+}
+
+// areApart reports whether the token that one archive holds has been sought in the other in vain.
+func (t *twins) areApart() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.token != nil && t.token.apart
 }
