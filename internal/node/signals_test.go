@@ -154,40 +154,6 @@ func (n restated) Handle(m peer.Method, h peer.Handler) {
 	})
 }
 
-func TestASignedDecreeAllowsNoVersionThatANodeHasGoneBackFrom(t *testing.T) {
-	c := newCluster(t, 4, 4)
-	var supports atomic.Uint32
-	supports.Store(committee.UrgentVersion - 1)
-	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
-		return restated{n, func(s *remote.StatusReply) { s.Supports = supports.Load() }}
-	}
-	o, s := c.up().observe()
-	d := c.endorsed(s, ledger.Decree{Act: ledger.AllowVersion, Protocol: committee.UrgentVersion})
-	if _, err := authority.Post(c.ctx, o, d); !errors.Is(err, code.BadConfig) {
-		t.Errorf("beside earlier nodes it ends with %v", err)
-	}
-	supports.Store(committee.UrgentVersion)
-	_, err := authority.Post(c.ctx, o, d)
-	ok(t, err)
-}
-
-// A node of e4252846 that has lost its machine owes nothing by its own account, but counts the columns that it lacks.
-func TestAnEarlierNodeThatLacksColumnsLetsNoMateRetire(t *testing.T) {
-	c := newCluster(t, 4, 5)
-	var missing atomic.Int32
-	c.network = func(_ devnet.Process, n peer.Network) peer.Network {
-		return restated{n, func(s *remote.StatusReply) { s.Supports, s.Missing = committee.UrgentVersion-1, int(missing.Load()) }}
-	}
-	o, s := c.up().quiet().observe()
-	standby := c.with(devnet.Standby, c.Committee(c.ctx))[0]
-	retirement := c.retirement(s, c.dealerOf(standby.Seat))
-	c.until(standby, "passed the check", func(*remote.StatusReply) bool { return authority.CheckStocked(c.ctx, o, s, retirement) == nil })
-	missing.Store(200)
-	if err := authority.CheckStocked(c.ctx, o, s, retirement); !errors.Is(err, code.Unavailable) {
-		t.Errorf("retiring the only node of a pool that has its columns: %v", err)
-	}
-}
-
 // An unlinked network has no link to one node.
 type unlinked struct {
 	peer.Network

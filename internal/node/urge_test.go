@@ -17,7 +17,7 @@ import (
 // A lying operator resets its dealer, and proposes an urge again and again at one height. Sealed, it would stop every node of version 2.
 func TestNoNumberOfProposalsWinsAnUrgeThatIsNotAllowed(t *testing.T) {
 	for allowed, want := range map[uint32]error{2: consensus.ErrAhead, 3: nil} {
-		l := ledgertest.New(t, 4)
+		l := ledgertest.AtSecondVersion(t, 4)
 		reset := ratchet.Reset(l.State.Ledger, l.State.Committee.Seats[1].Key, 1, l.State.Tip.TimeMs+60_000, l.Operator, rand.Reader).Pending
 		scope := l.State.Handover.Scope()
 		l.Add(ledger.Proposal{Notes: []ledger.Note{
