@@ -45,11 +45,15 @@ type answerGiven struct {
 func TestAKeyHasOneTrade(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
-	told := map[string]int{}
-	t.Cleanup(func() { t.Log(told) })
+	told, ran := map[string]int{}, 0
+	t.Cleanup(func() { t.Logf("%d seeds ran: %v", ran, told) })
+	someFailed := t.Failed
 	for seed := range *orderLives {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if someFailed() { // one seed is enough to go by
+				return
+			}
 			bubble.Test(t, func(t *testing.T) {
 				l := newLife(t, seed)
 				for range 30 {
@@ -59,6 +63,7 @@ func TestAKeyHasOneTrade(t *testing.T) {
 				l.audit()
 				mu.Lock()
 				defer mu.Unlock()
+				ran++
 				for what, n := range l.told {
 					told[what] += n
 				}
@@ -227,6 +232,9 @@ func (l *life) finish() {
 			key := o.keys[i]
 			if at, _, _ := client.KeyTime(key); time.Until(at) > 0 {
 				time.Sleep(time.Until(at))
+			}
+			if o.oldDrafts[key] != nil {
+				l.call(l.equip(m, l.present(), true), o, key, plainOrder, arrives) // from a copy that has no list
 			}
 			err := l.call(l.equip(m, l.present(), false), o, key, plainOrder, arrives)
 			if err != nil && !client.IsFinal(err) && !(errors.Is(err, client.ErrLostKey) && l.mayBeInALostCard(key)) {

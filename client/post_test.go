@@ -10,6 +10,8 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -102,12 +104,14 @@ func (p *post) Submit(ctx context.Context, r *api.SubmitRequest) (*api.SubmitRes
 	return nil, client.ErrUnavailable
 }
 
-// deliver saves the trades in flight, unless their epoch has ended.
+// deliver deals the trades in flight as a liar would, whatever has changed since. The ledger decides whether they count.
 func (p *post) deliver() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, split := range p.inFlight {
-		p.fake.Submit(p.open, &api.SubmitRequest{Split: split})
+		if s := new(share.Split); wire.Unmarshal(split, s) == nil {
+			p.world.Save(0, s)
+		}
 	}
 	p.inFlight = nil
 }

@@ -16,15 +16,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
-// inFlight does something once, when the next trade has reached a gateway.
-func (g *grid) inFlight(do func()) {
-	once := sync.OnceFunc(do)
-	g.atSubmit(func() error {
-		once()
-		return nil
-	})
-}
-
 func TestSaveEncryptsNothingToARetiredKey(t *testing.T) {
 	t.Parallel()
 	g, ctx := newGrid(t), within(t, ample)
