@@ -103,7 +103,7 @@ func (m *metrics) call(procedure string, err error) {
 	case procedure != api.GatewayServiceSubmitProcedure:
 	case err == nil:
 		m.minute.saved.Add(1)
-	case outcome == code.Overloaded || outcome == code.StaleEpoch:
+	case outcome == code.Overloaded || outcome == code.StaleEpoch || outcome == code.StaleRoster:
 		m.minute.shed.Add(1)
 	default:
 		m.minute.refused.Add(1)

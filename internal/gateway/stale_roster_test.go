@@ -69,6 +69,15 @@ func TestAChangeOfRosterAnswersTradesInFlightWithItsHeaderAndBlamesNobody(t *tes
 				if waste := r.gateway.Load().limiters.waste.Load(); waste != 0 {
 					t.Errorf("%d places count as dealt in vain", waste)
 				}
+				status, err := r.client.Status(r.ctx)
+				r.must(err)
+				var saved, shed uint32
+				for _, second := range status.Seconds {
+					saved, shed = saved+second.Saved, shed+second.Shed
+				}
+				if saved != 0 || int(shed) != len(drafts) {
+					t.Errorf("the status counts %d trades as saved, and %d as shed", saved, shed)
+				}
 				for i, d := range drafts {
 					if position := r.saved(r.submit(r.client, 0, r.split(d))); position != uint64(i+1) {
 						t.Errorf("trade %d, split again, took position %d", i, position)
