@@ -50,18 +50,18 @@ class Scene:
     silent_dealers: bool = False
     stall: bool = False  # the dealers' disk stands still for STALL_S from BEGIN, and an overload is judged from END on
     one_core: bool = False  # wide links, and one core for all nodes and gateways
-    no_roster: bool = False  # clients lack the roster in force, as all do just after it has changed
+    no_roster: bool = False  # at BEGIN the roster changes, so all clients lack the one in force, and as many newcomers have none
     aged: bool = False  # clients turn a minute old at about second 15, when their background checks fall due
 
 
 SCENES = {
     "cpu": Scene("CPU binds, and the load is twice the capacity", overload=2, one_core=True),
-    "twice-no-roster": Scene("twice the capacity, from aged clients with no roster", overload=2, no_roster=True, aged=True),
-    "calm-no-roster": Scene("aged clients with no roster, and no other trouble", no_roster=True, aged=True),
+    "twice-no-roster": Scene("twice the capacity, while aged clients and newcomers lack the roster", overload=2, no_roster=True, aged=True),
+    "calm-no-roster": Scene("aged clients and newcomers lack the roster, and there is no other trouble", no_roster=True, aged=True),
     "fivefold": Scene("five times the capacity", overload=5),
     "twice": Scene("twice the capacity", overload=2),
     "stall": Scene("twice the capacity, and the dealers' disk stands still for 5 s", overload=2, stall=True),
-    "dip-no-roster": Scene("a dip, for clients with no roster", dip=True, no_roster=True),
+    "dip-no-roster": Scene("a dip, while clients and newcomers lack the roster", dip=True, no_roster=True),
     "dip": Scene("every uplink has a third of its rate for 10 s", dip=True),
     "flood": Scene("the load is tripled for 10 s", burst=3),
     "silent": Scene("a third of the dealers stand still", silent_dealers=True),
@@ -154,6 +154,8 @@ class Run:
         workload = json.loads((Path(__file__).parent.parent / "workloads/peak.json").read_text())
         workload.update(phases=phases, controllers=self.args.clients, expect={})
         workload["reads"]["settlement"] = self.args.settle
+        if self.scene.no_roster and len(phases) > 1:  # the one phase that measures the capacity stays calm
+            workload["faults"] = [dict(at_s=BEGIN, kind="roster")]
         (self.folder / "workload.json").write_text(json.dumps(workload))
         cores = sorted(os.sched_getaffinity(0))
         cores = cores[self.scene.one_core:] or cores
@@ -161,9 +163,14 @@ class Run:
         command = f"exec taskset -c {','.join(map(str, cores))} {self.args.lab} load {self.flags} {clients} --start {start}"
         return subprocess.Popen(f"{command} > {self.folder}/record 2> {self.folder}/load.log", shell=True, start_new_session=True)
 
+    def start_faults(self, start: int) -> "subprocess.Popen[bytes]":
+        command = f"exec {self.args.lab} fault {self.flags} --host {HUB} --start {start}"
+        return subprocess.Popen(f"{command} > {self.folder}/faults 2> {self.folder}/faults.log", shell=True, start_new_session=True)
+
     def play(self, phases: list[Phase]) -> Outcome:
         start = int(time.time()) + max(3 + self.args.clients * self.args.dealers // 1300, 47 * self.scene.aged)
         load = self.start_load(phases, start)
+        faults = self.start_faults(start)
 
         def until(second: int) -> None:
             time.sleep(max(0, start + second - time.time()))
@@ -184,8 +191,11 @@ class Run:
                 self.limit(1)
             if load.wait() != 0:
                 sys.exit((self.folder / "load.log").read_text())
+            if faults.wait() != 0:
+                sys.exit((self.folder / "faults.log").read_text())
         finally:
             load.kill()
+            faults.kill()
             self.signal_stopped(signal.SIGCONT)
         accepted, sent = self.accepted() - accepted, self.sent() - sent
         self.limit(100)
@@ -198,7 +208,7 @@ class Run:
         return "".join(opener.open(f"http://{monitors[g.name]}/metrics", timeout=20).read().decode() for g in self.gateways)
 
     def check(self) -> dict[str, Any]:
-        command = f"{self.args.lab} check {self.flags} --json --unmetered --settle-once {self.folder}/record"
+        command = f"{self.args.lab} check {self.flags} --json --unmetered --settle-once {self.folder}/record {self.folder}/faults"
         check = subprocess.run(command, shell=True, capture_output=True, text=True)
         if not check.stdout:
             sys.exit(check.stderr)
@@ -216,6 +226,7 @@ def run(args: argparse.Namespace, name: str, gateways: list[Gateway], phases: li
         if args.keep:
             shutil.copytree(r.cluster / "processes", args.keep / name, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*key*"))
             (args.keep / name / "report.json").write_text(json.dumps(outcome.report))
+            shutil.copy(folder / "load.log", args.keep / name)
             (args.keep / name / "metrics").write_text(outcome.metrics)
         return outcome
 
@@ -270,7 +281,7 @@ def play_scene(args: argparse.Namespace, name: str) -> bool:
     outcome = run(args, name, gateways, [dict(seconds=seconds, rate=rate) for seconds, rate in rates])
     describe(outcome, args.seconds)
     misses = misses_under_overload(outcome, END if scene.stall else BEGIN, args.seconds, capacity) if overload else misses_in_recovery(outcome, args.seconds, load)
-    misses += outcome.report["violations"] or []
+    misses += (outcome.report["violations"] or []) + [unmet for unmet in outcome.report["unmet"] if unmet.startswith("fault")]
     print("  FAILED: " + "; ".join(misses) if misses else "  ok")
     return not misses
 

@@ -18,9 +18,12 @@
 // clock starts, each has connected, verified the committee and built its tables. They share only genesis and one
 // parsed copy of the roster. A client takes about 0.5 MB at 64 dealers, and up to twice that with Go's garbage, so
 // 40,000 need about 40 GB. Settlement and the lab's own look-ups use one more client in each process. Real clients
-// trade by name, as the guide says: a trade's wait includes Resolve before it and Binds after it. With --no-roster
-// they start with no roster and call neither, as the shared client does. Compare two runs only if they took the
-// same path.
+// make bare trades by name: a trade's wait includes Resolve before it and Binds after it. Compare two runs only if
+// they took the same path.
+//
+// With --no-roster they call neither, as the shared client does. No client can save without the roster, so those that
+// lack one are a crowd apart: each controller starts a second client within 5 s of the first phase's end, which
+// downloads the whole roster and then stops.
 //
 // A connection takes an open file at each end, so the lab plans around the limit of a process. It allows two
 // connections for each client in the load, and 1.25 at the gateways with one of them down. At a limit of 20,000,
@@ -33,4 +36,14 @@
 //
 // --parts N also works without real clients. The run process itself then only follows settlement, measures, and
 // applies the faults.
+//
+// # Deals and hearing
+//
+// A deal goes as in docs/billing.md: deal.ProposeOnce by its maker, and deal.AcceptUnder by its taker, each under a new
+// dated key. The outboxes lie in /dev/shm. If the maker's real client is in another part, a shared client signs for it.
+//
+// With hearing, every controller asks an office for its inbox once a second, and so rebuilds the trades that it made
+// as well as those that it got. It begins with the office of its own site, and turns to the next after any failure.
+// A part has at most 256 questions under way at each office. If that is too few, members ask less often, and the
+// waits show it. Once the load is over, a member stops as soon as it has heard all that the schedule holds for it.
 package load

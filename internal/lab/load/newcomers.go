@@ -1,0 +1,56 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/net/follow"
+)
+
+const (
+	// arrivalSpan is the time within which all the newcomers arrive.
+	arrivalSpan = 5 * time.Second
+	// newcomerPause is how long one waits before it asks again for a roster that it was refused.
+	newcomerPause = time.Second
+)
+
+// admitNewcomers starts another client for each resident, with no roster, as the first phase ends.
+// Each asks for the roster until it has that, or the part has sent all its trades.
+func (l *Load) admitNewcomers(ctx context.Context, sent <-chan struct{}) {
+	ctx, stop := context.WithCancel(ctx)
+	var all sync.WaitGroup
+	var served atomic.Int64
+	first := l.Start.Add(l.Workload.Phases[0].Seconds.Duration())
+	for i, controller := range l.residents {
+		arrival := first.Add(arrivalSpan * time.Duration(i) / time.Duration(len(l.residents)))
+		all.Go(func() {
+			if follow.Sleep(ctx, time.Until(arrival)) && l.fetchRoster(ctx, int(controller)) {
+				served.Add(1)
+			}
+		})
+	}
+	<-sent
+	stop()
+	all.Wait()
+	l.Log.Info("newcomers", "part", l.Part, "of", len(l.residents), "fetched_the_roster", served.Load())
+}
+
+// fetchRoster reports whether a new client of a controller got the roster in force.
+func (l *Load) fetchRoster(ctx context.Context, controller int) bool {
+	ledger, err := client.Connect(l.Genesis, client.Options{Dial: l.dialFrom(l.Workload.SiteOf(controller))})
+	if err != nil {
+		return false
+	}
+	defer ledger.Close()
+	for m := ledger.Member(l.Members[controller]); ; {
+		if _, _, err := m.RosterInForce(ctx); err == nil {
+			return true
+		}
+		if !follow.Sleep(ctx, newcomerPause) {
+			return false
+		}
+	}
+}
