@@ -88,3 +88,25 @@ func BenchmarkClearWrite(b *testing.B) {
 		c.Write(data)
 	}
 }
+
+func TestADistanceHoldsBothWays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const distance = 15 * time.Millisecond
+		p := NewPanel()
+		inner, far := net.Pipe()
+		accepted := newConn(p, inner, "")
+		go func() {
+			io.CopyN(accepted, accepted, 4)
+			accepted.SetWriteDeadline(time.Now()) // as TLS does when it closes
+			accepted.Close()
+		}()
+		far.Write(notice(distance))
+		dialled, began := newConn(p, far, "far"), time.Now()
+		dialled.distance.Store(int64(distance))
+		dialled.Write([]byte("ping"))
+		got, _ := io.ReadAll(dialled)
+		if took := time.Since(began); string(got) != "ping" || took != 2*distance || p.Delayed.Load() != 0 {
+			t.Errorf("got %q after %v, and %d writes count as slowed by a fault", got, took, p.Delayed.Load())
+		}
+	})
+}

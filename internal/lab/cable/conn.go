@@ -77,6 +77,22 @@ func (c *conn) send(p []byte) (int, error) {
 	return n, err
 }
 
+// lineGrace is how long after they are due the bytes in line may take to leave, whatever deadline is set after them.
+const lineGrace = 5 * time.Second
+
+// SetWriteDeadline spares the bytes that are in line, whose writes have returned. TLS sets a deadline
+// that has passed as it closes, and a real socket still sends what it has taken.
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.line) > 0 && !t.IsZero() {
+		if least := c.line[len(c.line)-1].due.Add(lineGrace); t.Before(least) {
+			t = least
+		}
+	}
+	return c.Conn.SetWriteDeadline(t)
+}
+
 // Close ends the connection here at once, and at the far end after all that was written.
 func (c *conn) Close() error {
 	c.mu.Lock()

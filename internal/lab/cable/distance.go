@@ -15,6 +15,10 @@ const (
 	noticeSize   = 1 + 8
 )
 
+func notice(distance time.Duration) []byte {
+	return binary.BigEndian.AppendUint64([]byte{distanceMark}, uint64(distance))
+}
+
 // dialFar connects by TCP, takes the round trip that TCP's handshake would, and tells the listener the distance.
 func dialFar(ctx context.Context, address string, distance time.Duration) (net.Conn, error) {
 	if distance > 0 {
@@ -28,7 +32,7 @@ func dialFar(ctx context.Context, address string, distance time.Duration) (net.C
 	if err != nil || distance == 0 {
 		return c, err
 	}
-	if _, err := c.Write(binary.BigEndian.AppendUint64([]byte{distanceMark}, uint64(distance))); err != nil {
+	if _, err := c.Write(notice(distance)); err != nil {
 		c.Close()
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (l *Load) prepareKeyed(ctx context.Context, t workload.Trade, entry *histor
 		return s, err
 	}
 
-	maker, terms := l.maker(t.To), l.terms(entry)
+	maker, terms := l.maker(t.To), paddedTerms(&l.Bodies, l.Start, entry, l.name)
 	offer, err := deal.ProposeOnce(ctx, maker, maker.NewKey(), terms)
 	if err != nil {
 		return s, err
@@ -83,16 +83,16 @@ func (l *Load) maker(controller int) *client.Member {
 	return l.shared[l.Workload.SiteOf(controller)].Member(l.Members[controller])
 }
 
-// terms returns those of a deal, with a note that pads its body to the entry's size as nearly as may be.
-func (l *Load) terms(entry *history.Trade) deal.Terms {
-	sale := l.Bodies.Sale(l.Start, entry)
-	t := deal.Terms{Seller: l.name(sale.Seller), Buyer: l.name(sale.Buyer), Price: sale.Price, AmountWh: sale.AmountWh, Start: sale.Start, End: sale.End}
-	t.Note = string(l.Bodies.Note(entry.Index, noteWithin(int(entry.Bytes)-unpaddedBytes-len(t.Seller)-len(t.Buyer))))
+// paddedTerms returns those of a deal, with a note that pads its body to the entry's size as nearly as may be.
+func paddedTerms(bodies *history.Bodies, start time.Time, entry *history.Trade, name func(controller int32) string) deal.Terms {
+	sale := bodies.Sale(start, entry)
+	t := deal.Terms{Seller: name(sale.Seller), Buyer: name(sale.Buyer), Price: sale.Price, AmountWh: sale.AmountWh, Start: sale.Start, End: sale.End}
+	t.Note = string(bodies.Note(entry.Index, noteWithin(int(entry.Bytes)-unpaddedBytes-len(t.Seller)-len(t.Buyer))))
 	return t
 }
 
 // unpaddedBytes is the body of one of the lab's deals with no note, less its parties' names.
-const unpaddedBytes = 120
+const unpaddedBytes = 122
 
 // noteWithin returns the length of the longest note that takes no more room, with its key and its length in CBOR.
 func noteWithin(room int) int {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -91,7 +92,7 @@ func (l *Load) hearAll(ctx context.Context, sent <-chan struct{}) {
 	watching.Wait()
 }
 
-// follow polls until the member is owed nothing after the load, or has had a whole answer since the last trade was saved.
+// follow polls until the member is owed nothing after the load, or has had an answer since the last trade was saved.
 func (h *hearing) follow(ctx context.Context, w *watcher) {
 	w.Cursor = h.First - 1
 	for next := h.Start.Add(rand.N(pollEvery)); follow.Sleep(ctx, time.Until(next)); {
@@ -102,13 +103,16 @@ func (h *hearing) follow(ctx context.Context, w *watcher) {
 			return
 		}
 		next = time.Now().Add(pollEvery)
+		last := int64(time.Since(h.Start)) > h.over.Load()
 		err := h.poll(ctx, w)
 		<-room
 		if err != nil && ctx.Err() == nil {
 			w.site = (w.site + 1) % len(h.Offices)
 			h.record.FailedPoll(history.FailedPoll{Member: w.Member, Next: int32(w.site)}, err)
 		}
-		if w.owed <= 0 && time.Since(h.Start) > h.Workload.Duration() || int64(w.Whole) > h.over.Load() {
+		content := w.owed <= 0 && time.Since(h.Start) > h.Workload.Duration()
+		answered := err == nil || errors.Is(err, office.ErrBadInbox) // the check reports a false answer, and a repeat would not mend it
+		if content || last && answered {
 			return
 		}
 	}

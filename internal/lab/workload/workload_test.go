@@ -71,7 +71,13 @@ func TestErrorsNameTheField(t *testing.T) {
 		`"faults": [{"kind": "slow", "who": "all"}]`:                  "faults[0].delay_ms is 0",
 		`"faults": [{"kind": "kill", "who": "dealers", "at_s": 100}]`: "faults[0].at_s is after",
 		`"expect": {"saved_fraction": 2}`:                             "expect.saved_fraction is 2",
-		`"seed": 1} {"seed": 2`:                                       "text follows",
+		`"trades": "swaps"`:                                           `trades is "swaps"`,
+		`"sites": {"rtt_ms": 30}`:                                     "sites.count is 0",
+		`"member_rtt_ms": -1`:                                         "member_rtt_ms is -1",
+		`"expect": {"heard_p99_ms": 1}`:                               "expect.heard_p99_ms needs hearing",
+		`"faults": [{"kind": "kill", "who": "site"}]`:                 "has no sites",
+		`"sites": {"count": 2}, "faults": [{"kind": "kill", "who": "site", "count": 3}]`: "there are 2 sites",
+		`"seed": 1} {"seed": 2`: "text follows",
 	} {
 		_, err := parse(document(fields))
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -87,6 +93,27 @@ func TestTheSeedFixesTheSchedule(t *testing.T) {
 	}
 	if slices.Equal(one, slices.Collect(with(t, `"seed": 2`).Trades())) {
 		t.Error("two seeds gave one schedule")
+	}
+}
+
+func TestDealsKeepTheScheduleOfBareTrades(t *testing.T) {
+	const sizes = `"sizes": [{"bytes": 4096, "weight": 1}, {"bytes": 4097, "weight": 1}]`
+	bare, deals, endings := slices.Collect(with(t, sizes).Trades()), 0, 0
+	for trade := range with(t, sizes+`, "trades": "deals"`).Trades() {
+		if trade.Deal != (trade.Bytes == 4096) || trade.Ends && !trade.Deal {
+			t.Fatalf("got %+v", trade)
+		}
+		if trade.Deal {
+			deals++
+		}
+		endings += trade.OnLedger() - 1
+		trade.Deal, trade.Ends = false, false
+		if trade != bare[trade.Index] {
+			t.Fatalf("got %+v, and as a bare trade %+v", trade, bare[trade.Index])
+		}
+	}
+	if want := (deals + endEvery - firstEnding) / endEvery; endings != want || want == 0 {
+		t.Errorf("%d of %d deals end, want %d", endings, deals, want)
 	}
 }
 
