@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -139,4 +140,19 @@ func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
 			t.Errorf("with the body %q it gets %d", body, status)
 		}
 	}
+}
+
+func TestAnAgentSignsOneOfferWithNoTimeAtAllAfterALostDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 760, `a second offer`, func(t *testing.T) {
+		g := newGrid(t)
+		var offers [2]deal.Offer
+		for i := range offers {
+			time.Sleep(time.Second)
+			g.serveAgent(g.install(1))("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i])
+		}
+		if offers[0].Deal != offers[1].Deal {
+			t.Error("the repeat got a second offer")
+		}
+	})
 }

@@ -1,6 +1,6 @@
 # 421. An offer's key was only a file
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent reviewer, a model, by reading.
 
@@ -8,10 +8,12 @@
 
 **Cause.** The nonce was random, and the file held the whole offer and a hash of the request's text.
 
-**Fix.** The nonce is derived from the key, so a request that gives `expires` is always one deal. A repeat is known by the stored signature, so the terms are erased within an hour of the expiry.
+**First fix.** The nonce is derived from the key, so a request that gives `expires` is always one deal. A repeat is known by the stored signature, so the terms are erased within an hour of the expiry.
 
-**Left.** The default expiry is part of a deal's ID, and an offer is on no ledger, so nothing can bring it back. Counting one deal for each nonce would change the verdict on saved trades. Requiring `expires` would break the documented request.
+**What the first fix left.** The default expiry is part of a deal's ID, and an offer is on no ledger, so nothing can bring it back. Counting one deal for each nonce would change the verdict on saved trades. Requiring `expires` would break the documented request.
 
-**Cost.** The agent reads `agent/keys` each hour. An earlier build calls the repeat of an erased offer `replayed`.
+**What the first fix cost.** The agent reads `agent/keys` each hour. An earlier build calls the repeat of an erased offer `replayed`.
 
-**Tests.** `TestAnAgentSignsOneOfferForAKey`, `TestAnAgentErasesTheTermsOfAnExpiredOffer`. `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk` is expected to fail.
+**Fix.** A dated key gives the default expiry, and the nonce [takes no seed](761-an-offer-doubled-after-a-new-key.md), so a repeat is one deal with no file. A key with no time and no `expires` has nothing to give an expiry, which is [760](760-an-undated-offer-needs-its-file.md).
+
+**Tests.** `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk`, `TestAnAgentSignsOneOfferForAKey` and `TestAnAgentErasesTheTermsOfAnExpiredOffer`.

@@ -1,6 +1,6 @@
 # 559. A recovered reference swallows an equal order
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes. e4252846 does the same.
 
@@ -10,14 +10,16 @@ A later tester showed three more cases. A mere move adopts another outbox's trad
 
 **Cause.** That device has the very files of a member that is restored from its key, whose retry must get its first receipt (N75, N76).
 
-**Fix.** The three later cases had evidence to go by.
+**First fix.** The three later cases had evidence to go by.
 
 - A search that nobody asked for adopts only what it finds itself, as in e4252846. Trades that the outbox had seen before its move stay apart, also after `recover --complete`.
 - The search at the start passes over another outbox's void trade. An equal order still gets that verdict by its ID.
 - A sibling's slip records its position, so an adopted acceptance can be read back.
 
-**Left.** The first two cases. A move also adopts what a sibling has saved since this outbox's last trade, and a plain `member recover` adopts all.
+**What the first fix left.** The first two cases. A move also adopts what a sibling has saved since this outbox's last trade, and a plain `member recover` adopts all.
 
 **Tried.** [Lineages](../two-outboxes.md) tell that another outbox made the trade, but not whether that one is lost. Passing over such trades doubled a moved profile's retries, and was undone. The answer now says that it is a repeat, in the command, the agent and the SDK.
 
-**Tests.** `TestAReceiptSaysIfItIsARepeat`, `TestAMoveAdoptsNoSiblingThatTheOutboxKnew`, `TestAnotherOutboxsVoidTradeTakesNoReference`, `TestAnAdoptedAcceptanceIsKnownAfterItsSlipIsDeleted`. `TestASecondDeviceThatIsRecoveredSwallowsNoOrder`, `TestDeletingTheFoldersOwnSlipsFreesARecoveredReference` and `TestARecoveryAfterAMoveAdoptsNoLiveSibling` are expected to fail.
+**Fix.** With [order keys](../../docs/spec/order-keys.md), a key names one order for ever, and the [outbox is only a queue](../outbox-queue.md). Nothing frees a key, searches for one or adopts one, so an equal order under a used key is a retry by definition.
+
+**Tests.** `TestAKeyIsNeverFreedAndNeverTakesASecondTrade` and `TestNothingThatBefallsAnOutboxChangesAnAnswer`.

@@ -1,6 +1,6 @@
 # 661. An order by address had two IDs
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, by reading.
 
@@ -8,10 +8,12 @@
 
 **Cause.** The ID follows from the counterparty's oldest address. A roster that lacks the new one cannot name that, so the new one was taken.
 
-**Fix.** If the roster at hand lacks the address, `Submit` fetches the one in force before it drafts.
+**First fix.** If the roster at hand lacks the address, `Submit` fetches the one in force before it drafts.
 
-**Left.** It still drafts with the new address if no tip comes in 2 s, or no roster in a minute or half of the call's time. Refusing instead was built, and failed six tests, which hold that a call in an outage leaves a draft for `Flush`. The draft cannot get another ID later, since its `PendingError` lets the caller send it. Looking both IDs up would tell a gateway that the counterparty has replaced a key. `SubmitTo`, the command and the agent go by name, and are not affected.
+**What the first fix left.** It still drafts with the new address if no tip comes in 2 s, or no roster in a minute or half of the call's time. Refusing instead was built, and failed six tests, which hold that a call in an outage leaves a draft for `Flush`. The draft cannot get another ID later, since its `PendingError` lets the caller send it. Looking both IDs up would tell a gateway that the counterparty has replaced a key. `SubmitTo`, the command and the agent go by name, and are not affected.
 
-**Cost.** A proof of the tip for such an order. With no roster, the download comes before the trade is sent, and no longer after.
+**What the first fix cost.** A proof of the tip for such an order. With no roster, the download comes before the trade is sent, and no longer after.
 
-**Tests.** `TestAnOrderByAddressHasOneIDWhateverRosterIsAtHand`. `TestAnOrderByAddressHasTheSameIDInAnOutage` is expected to fail.
+**Fix.** With [order keys](../../docs/spec/order-keys.md), the counterparty is in no ID.
+
+**Tests.** `TestAnOrderByAddressHasOneIDWhateverRosterIsAtHand`.

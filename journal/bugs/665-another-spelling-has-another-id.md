@@ -1,6 +1,6 @@
 # 665. Another spelling of a reference has another ID
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -10,4 +10,6 @@
 
 **Weighed, and not built.** Storing each new trade under its bare spelling would give all one ID. But e4252846 in the same folder, and a program that passes the text to the SDK, look only under the text as given, and would double exact retries. Looking up the IDs of all spellings takes 48 or more proofs for each order. `member recover` cures it.
 
-**Tests.** `TestADiskImageKnowsAnotherSpellingOnALongLedger` is expected to fail.
+**Fix.** With [order keys](../../docs/spec/order-keys.md), a typed key is taken in its one bare spelling, and any other key must be bare already.
+
+**Tests.** `TestEverySpellingOfATypedKeyHasOneTrade`.

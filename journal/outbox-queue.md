@@ -1,0 +1,70 @@
+# The outbox is only a queue
+
+## The problem
+
+The outbox used to decide whether an order was new. So it kept a file for every order for ever, a list of uses, a stamp and the results of searches, and the agent kept a
+second queue of files on top of it. Four cures of that design each bred new bugs ([316](bugs/316-a-restored-disk-image-doubles-a-debt.md) and its kin). With
+[order keys](../docs/spec/order-keys.md) the ledger decides, and what is left for a file is small: remember the orders that have no answer yet.
+
+## What it costs
+
+These are the calls that name a file under `outbox` or `agent`, counted by `strace` on a real agent beside four dealers, in one run each. The counts of one order at a time do not vary.
+
+| For each order | d4cfc1f8, one at a time | Now | d4cfc1f8, 32 at once | Now |
+|---|---|---|---|---|
+| Syncs | 8 | 1 | 8 | 0.35 |
+| Files opened, or tried | 236 | 6 | 236 | 1.2 |
+| All file calls | 568 | 70 | 564 | 16 |
+| Files left after 424 orders | | | 429 | 2 |
+
+The old build's 236 opens were mostly probes for a key's 48 spellings. Of the 70 calls that remain, 30 are the Go runtime's `fcntl` and `epoll_ctl` around each open, which is the price of
+holding no descriptor. No time was measured.
+
+The queue alone gives the single sync, and group commit gives the step from 1 to 0.35. An order that the SDK refuses takes two syncs. One that the agent has queued and that then fails takes two, and a third when its entry is removed.
+
+## The design, and what else was weighed
+
+Only the chosen design was built. The others were set aside by argument.
+
+**One log, and not a file for each waiting order.** A file needs a sync of itself and one of its folder, and neither can be shared with another order.
+SQLite and Pebble would do the job, but the SDK links neither, Pebble admits one process, and both keep descriptors open. A load test opens thousands of outboxes in one process.
+
+**Erasing by key.** An answered order must leave no body. A tombstone leaves it until the next compaction, and needs room on a full disk. Overwriting the body with zeros can be torn, and then looks like damage.
+So each record is sealed under a random secret in its own 64-byte header, which never lies across two sectors. Erasing is one atomic overwrite. The cipher's tag is the checksum, and a body can never pass for a header when a scan looks for the next one. This is no secrecy while the order waits, since the secret lies beside it.
+
+**The erasure of an answered order is not synced.** If a power cut brings the order back, the ledger gives the same answer again. A refusal is different: its cause may pass, so it is synced before anyone hears of it.
+
+**Processes share the file by a lock and a random head.** Every change first rewrites the head, so a handle that finds its own head and size knows that its index is right, and any other scans the headers again.
+Reading only the tail was the first plan. It misses another process's erasures, and a backup that is copied over the file. The sync comes after the lock is let go, so a slow disk keeps nobody else out.
+
+**A file has a head only once its name is durable.** Syncing the folder whenever a handle met a file anew would have cost each `sealed submit` a second sync. Compaction leaves the head blank, and the next writer syncs the folder.
+
+**The disk is used by a worker that ends when nobody waits.** A caller can then keep its deadline beside a sync that hangs, and an idle outbox holds no goroutine.
+
+**Damage is reported and never guessed away.** Only a record that runs past the file's end counts as torn. A stretch of zeros may be a torn write or a lost sector, so it is listed as `damaged`. That can be a false alarm after a power cut, which costs one repeat.
+
+## What an order that waits may be
+
+A body may depend on the parties' keys, and a function cannot be stored. The queue keeps the bytes with the two addresses that they were made for, and `Flush` refuses them for any others.
+Calling the function with made-up addresses, to see whether it depends on them, was rejected because a caller's function may not expect those. The agent and package deal pass plain bytes, which follow new keys.
+
+Another order under a waiting key is refused. But the waiting entry may come from a restored folder, and a copy must change no answer, so the ledger is asked first, for up to 3 s, and the refusal is not final.
+Sending the waiting order first would always give a final answer. It was rejected because correcting an order would then save the wrong one.
+
+## The agent
+
+It keeps its schedule ([agent.md](agent.md)) and has no files for requests. Its jobs go by a record's serial and not by its key: otherwise a request that arrives as an earlier one under that key finishes would be handed the earlier one's receipt.
+
+`DELETE` answers 409 while a withdrawal waits for the ledger, and not 202. Programs that were written for earlier builds take any 2xx there for "never saved". For the same reason a withdrawal that ends while nobody waits stays in the list, where an entry that vanishes means "saved".
+
+**A weaker promise.** The agent used to tell the first request that accepted an offer from one under another key, which got `replayed`. That took a file for each acceptance and the key inside the trade's ID. Both now get the receipt, and `Idempotent-Replayed` tells a later one. The deal counts once either way.
+
+## What failed
+
+- The first scan let a later record replace an earlier one as soon as its key could be read. The simulated disk's first seed cut the power during a replacement, left the new key sound and the body torn, and the scan erased the acknowledged order. It now checks the body first.
+- An order whose counterparty had replaced its keys kept the mended order from its key, though it could never be sent. An old test showed that. Such an entry is now refused first.
+- A body that varies from call to call was saved, and its caller was then told `replayed` about its own trade. An old test showed that too.
+
+## Limits
+
+A process that is stopped while it holds the lock keeps new orders out until their deadlines, where it used to hold up one order. Receipts and repeats are still given. The lock is held for a few writes, and across a sync only when a record is replaced or the file is tidied.
