@@ -254,3 +254,61 @@ func TestAnAgentWhoseKeyIsRefusedFailsNothingAndTakesNoMore(t *testing.T) {
 		t.Errorf("%+v failed, and the ledger has %d trades", failed, g.trades())
 	}
 }
+
+// Callers race two bodies and a withdrawal under each key, through an agent and through a program that shares its outbox.
+func TestEveryAnswerOfAnAgentAgreesWithTheLedger(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	profile := g.install(1)
+	call := g.serveAgent(profile)
+	m, o := g.start(profile)
+	const keys = 12
+	var claims [keys]sync.Map // each body that was called saved, or "" for a key that was called ended
+	var racing sync.WaitGroup
+	for caller := range 6 {
+		racing.Go(func() {
+			for i := range keys {
+				key, content := fmt.Sprint("order-", i), fmt.Sprint("body ", caller%2)
+				switch caller {
+				case 0:
+					if _, err := o.SubmitTo(ctx, key, "bob", always([]byte(content))); err == nil {
+						claims[i].Store(content, true)
+					}
+				case 1:
+					var entry agent.OutboxEntry
+					call("POST /v1/trades?to=bob&wait=0", key, []byte(content), &entry)
+					if i%2 == 0 && entry.Ticket != "" {
+						call("DELETE /v1/outbox/"+entry.Ticket+"?wait=300", "", nil, nil)
+					}
+				default:
+					switch call("POST /v1/trades?to=bob&wait=300", key, []byte(content), nil) {
+					case 200:
+						claims[i].Store(content, true)
+					case 410:
+						claims[i].Store("", true)
+					}
+				}
+			}
+		})
+	}
+	racing.Wait()
+	g.drained(call)
+	for i := range keys {
+		id, err := m.OrderID(fmt.Sprint("order-", i))
+		g.must(err)
+		trade, err := m.Read(ctx, id)
+		g.must(err)
+		truth := string(trade.Body)
+		if trade.To != counterparty {
+			truth = ""
+		}
+		for claim := range claims[i].Range {
+			if claim != truth {
+				t.Errorf("key %d has %q, and a caller was told of %q", i, truth, claim)
+			}
+		}
+	}
+	if g.trades() != keys {
+		t.Errorf("%d keys have %d trades", keys, g.trades())
+	}
+}

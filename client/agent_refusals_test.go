@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -16,35 +15,6 @@ import (
 	"tidewater.example/sealed/internal/service/agent"
 	"tidewater.example/sealed/internal/storage/profiles"
 )
-
-// queueAsEarlierBuild writes a trade with bob into an agent's queue, as e4252846 did.
-func (g *grid) queueAsEarlierBuild(profile, key string) {
-	quoted, err := json.Marshal(key)
-	g.must(err)
-	sum := sha256.Sum256(quoted)
-	ticket, dir := fmt.Sprintf("%x", sum[:16]), filepath.Join(profile, "agent", "queue")
-	line, err := json.Marshal(map[string]any{"ticket": ticket, "key": key, "kind": "trade", "to": "bob", "queued_at": time.Now(), "state": "queued", "body": body})
-	g.must(err, os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, ticket), fmt.Appendf(nil, "%s\n%x\n", line, sha256.Sum256(line)), 0o600))
-}
-
-func TestAnAgentSavesWhatAnEarlierBuildQueuedUnderAnOddKey(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile := g.install(1)
-	g.order(profile, "saved", body)
-	g.queueAsEarlierBuild(profile, "site\t7")
-	g.queueAsEarlierBuild(profile, "saved\u200b")
-	call := g.serveAgent(profile)
-	for key, position := range map[string]uint64{"site\t7": 2, "saved\u200b": 1} {
-		var receipt agent.Receipt
-		if status := call("POST /v1/trades?to=bob&wait=300", key, body, &receipt); status != 200 || receipt.Position != position {
-			t.Errorf("the key %+q gets %d, and position %d", key, status, receipt.Position)
-		}
-	}
-	if status := call("POST /v1/trades?to=bob&wait=300", "site\t8", body, nil); status != 400 {
-		t.Errorf("a new key with a tab gets %d", status)
-	}
-}
 
 func TestAnAgentRefusesNoOfferForGoodWhileANewKeyAwaitsItsDecree(t *testing.T) {
 	t.Parallel()

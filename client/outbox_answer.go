@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -154,7 +155,7 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 	before := m.ledger.Roster()
 	switch {
 	case e.Withdrawal:
-		a.receipt, a.err = m.Withdraw(ctx, e.key)
+		a.receipt, a.err = e.withdraw(ctx, m)
 	case e.bodyLost:
 		a.err = code.Damaged.Errorf("the order's record in %s fails its checksum, so its trade may be saved or not; repeat it under the same key", o.where)
 	default:
@@ -164,6 +165,20 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 		a.err = m.unlessOwnKey(before, a.err)
 	}
 	return o.conclude(ctx, e, disposalOf(facts{receipt: a.receipt != nil, err: a.err, watched: e.Watched, withdrawal: e.Withdrawal}), a)
+}
+
+// withdraw ends the key of an entry's order. An earlier build may have saved that under the very text that its caller gave.
+func (e *entry) withdraw(ctx context.Context, m *Member) (*Receipt, error) {
+	key, err := BareKey(e.Reference)
+	if err != nil {
+		return nil, err
+	}
+	if given := cmp.Or(e.Former, e.Reference); given != key {
+		if receipt, err := m.Withdraw(ctx, given); !errors.Is(err, code.Malformed) {
+			return receipt, err
+		}
+	}
+	return m.Withdraw(ctx, key)
 }
 
 // unlessOwnKey keeps a queued order from failing because the member's own key is being replaced, or on the unproved word

@@ -145,8 +145,13 @@ func importedKey(reference string) string {
 }
 
 // Send makes one attempt at an entry, and answers as [Member.Place] or [Member.Withdraw] does.
-// It fails with ErrNotQueued if that entry waits no more, as when another process has finished it.
+// It fails with ErrNotQueued if that entry waits no more, as when another process has finished it. After a refusal the entry stays in List.
 func (o *Outbox) Send(ctx context.Context, q Queued) (_ *Receipt, repeated bool, _ error) {
+	return o.sendQueued(ctx, q, true)
+}
+
+// sendQueued is Send. Unless watched is set, a refusal stays listed only if the entry came by Add.
+func (o *Outbox) sendQueued(ctx context.Context, q Queued, watched bool) (_ *Receipt, repeated bool, _ error) {
 	ctx, cancel := o.member.timed(ctx)
 	defer cancel()
 	e, err := transact(ctx, o, func(tx *queue.Tx) (*entry, error) { return o.read(tx, q.Key) })
@@ -155,6 +160,7 @@ func (o *Outbox) Send(ctx context.Context, q Queued) (_ *Receipt, repeated bool,
 	} else if e == nil || e.record.ID != q.Serial || e.Failure != nil {
 		return nil, false, ErrNotQueued
 	}
+	e.Watched = e.Watched || watched
 	return o.send(ctx, e)
 }
 

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -446,4 +448,23 @@ func TestALockedOutboxHoldsUpNoReceiptAndOutlastsNoTimeout(t *testing.T) {
 		t.Error("a call waited for the lock beyond its timeout, or sent what it had not kept")
 	}
 	lock()()
+}
+
+func TestAFullQueueTakesNoMoreButStillTakesARepeat(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	_, o := g.start(g.install(1))
+	var adding errgroup.Group
+	adding.SetLimit(1000)
+	for i := range client.MaxQueued {
+		adding.Go(func() error {
+			_, err := o.Add(ctx, request(fmt.Sprint(i)))
+			return err
+		})
+	}
+	g.must(adding.Wait())
+	_, repeat := o.Add(ctx, request("0"))
+	if _, err := o.Add(ctx, request("one more")); client.CodeOf(err) != "no_room" || repeat != nil || len(g.listed(o)) != client.MaxQueued {
+		t.Errorf("one more gives %v, and a repeat %v", err, repeat)
+	}
 }

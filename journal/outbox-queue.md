@@ -3,7 +3,7 @@
 ## The problem
 
 The outbox used to decide whether an order was new. So it kept a file for every order for ever, a list of uses, a stamp and the results of searches, and the agent kept a
-second queue of files on top of it. Four cures of that design each bred new bugs ([316](bugs/316-a-restored-disk-image-doubles-a-debt.md) and its kin). With
+second queue of files on top of it. Four cures of that design each bred new bugs ([316](bugs/316-a-disk-image-doubles-a-debt.md) and its kin). With
 [order keys](../docs/spec/order-keys.md) the ledger decides, and what is left for a file is small: remember the orders that have no answer yet.
 
 ## What it costs

@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/service/agent"
+	"tidewater.example/sealed/internal/storage/oldrefs"
+)
+
+// queueAsEarlierBuild writes a trade with bob into an agent's queue, as e4252846 and d4cfc1f8 did. It returns the file.
+func (g *grid) queueAsEarlierBuild(profile, key string, changes map[string]any) string {
+	quoted, err := json.Marshal(key)
+	g.must(err)
+	sum := sha256.Sum256(quoted)
+	ticket, dir := fmt.Sprintf("%x", sum[:16]), filepath.Join(profile, "agent", "queue")
+	fields := map[string]any{"ticket": ticket, "key": key, "kind": "trade", "to": "bob", "queued_at": time.Now(), "state": "queued", "body": body}
+	maps.Copy(fields, changes)
+	line, err := json.Marshal(fields)
+	path := filepath.Join(dir, ticket)
+	g.must(err, os.MkdirAll(dir, 0o700), os.WriteFile(path, fmt.Appendf(nil, "%s\n%x\n", line, sha256.Sum256(line)), 0o600))
+	return path
+}
+
+func (g *grid) saveAsEarlierBuild(reference string, body []byte) {
+	draft := sharetest.MarkedDraft(readtest.Author, g.Genesis.ID(), counterparty, body, sharetest.Origin{Mark: oldrefs.MarkOf(reference), Order: sha256.Sum256(body)})
+	_, err := g.Save(0, g.Splitter().Split(draft))
+	g.must(err)
+}
+
+func TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce(t *testing.T) {
+	t.Parallel()
+	g := newEarlierGrid(t)
+	profile, offer := g.install(1), g.offerToAnn(time.Now().Add(time.Hour))
+	text, err := json.Marshal(offer)
+	g.must(err)
+	for _, key := range []string{`"saved"`, "at:saved"} { // the second is no valid key now
+		g.saveAsEarlierBuild(key, body)
+		g.queueAsEarlierBuild(profile, key, nil)
+	}
+	g.queueAsEarlierBuild(profile, "unsaved", nil)
+	g.queueAsEarlierBuild(profile, "at:unsaved", nil)
+	g.queueAsEarlierBuild(profile, offer.Reference(), map[string]any{"kind": "deal", "body": text})
+	g.queueAsEarlierBuild(profile, "failed", map[string]any{"state": "failed", "error": agent.Problem{Code: client.ErrUnknownMember, Message: "who?"}})
+	g.must(os.Truncate(g.queueAsEarlierBuild(profile, "damaged", nil), 50))
+	g.rise()
+
+	for _, dir := range []string{g.backUp(profile), profile} {
+		call := g.serveAgent(dir)
+		failed := g.drained(call)
+		if len(failed) != 2 || failed[0].Error.Code != client.ErrDamaged || failed[1].Key != "failed" || g.trades() != 5 {
+			t.Fatalf("the ledger has %d trades, and these failed: %+v", g.trades(), failed)
+		}
+		for _, key := range []string{"saved", "at:saved", "unsaved", "at:unsaved"} {
+			if status := call("POST /v1/trades?to=bob&wait=300", key, body, nil); status != 200 {
+				t.Errorf("a repeat under %q gets %d", key, status)
+			}
+		}
+		if status := call("POST /v1/deals?wait=300", "accept", text, nil); status != 200 || g.trades() != 5 {
+			t.Errorf("the acceptance gets %d, and the repeats have made %d trades", status, g.trades()-5)
+		}
+		if _, err := os.Stat(filepath.Join(dir, "agent", "queue")); err == nil {
+			t.Error("the earlier queue is left")
+		}
+	}
+}
+
+func TestAnAgentSavesWhatAnEarlierBuildQueuedUnderAnOddKey(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.order(profile, "saved", body)
+	g.queueAsEarlierBuild(profile, "site\t7", nil)
+	g.queueAsEarlierBuild(profile, "saved\u200b", nil)
+	call := g.serveAgent(profile)
+	for key, position := range map[string]uint64{"site\t7": 2, "saved\u200b": 1} {
+		var receipt agent.Receipt
+		if status := call("POST /v1/trades?to=bob&wait=300", key, body, &receipt); status != 200 || receipt.Position != position {
+			t.Errorf("the key %+q gets %d, and position %d", key, status, receipt.Position)
+		}
+	}
+	if status := call("POST /v1/trades?to=bob&wait=300", "site\t8", body, nil); status != 400 {
+		t.Errorf("a new key with a tab gets %d", status)
+	}
+}
+
+func TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved(t *testing.T) {
+	t.Parallel()
+	g := newEarlierGrid(t)
+	profile := g.install(1)
+	for _, key := range []string{"plain", "at:odd", "padded   "} {
+		g.saveAsEarlierBuild(key, body)
+		g.queueAsEarlierBuild(profile, key, nil)
+	}
+	g.rise()
+	release, call := g.holdTrades(), g.serveAgent(profile)
+	var listed agent.Outbox
+	call("GET /v1/outbox", "", nil, &listed)
+	for _, e := range listed.Entries {
+		call("DELETE /v1/outbox/"+e.Ticket+"?wait=0", "", nil, nil)
+	}
+	release()
+	g.drained(call)
+	for _, e := range listed.Entries {
+		if status := call("DELETE /v1/outbox/"+e.Ticket, "", nil, nil); status != 422 {
+			t.Errorf("the withdrawal of %q gets %d", e.Key, status)
+		}
+	}
+	if len(listed.Entries) != 3 || g.trades() != 3 {
+		t.Errorf("%d entries were listed, and the ledger has %d trades", len(listed.Entries), g.trades())
+	}
+}
+
+func TestAnAgentGivesNobodysWordForAnUpgrade(t *testing.T) {
+	t.Parallel()
+	g := newEarlierGrid(t)
+	g.saveAsEarlierBuild("reused", []byte("first"))
+	g.saveAsEarlierBuild("reused", []byte("second"))
+	g.rise()
+	call := g.serveAgent(g.install(1))
+	for _, key := range []string{"first", "later"} {
+		var problem agent.Problem
+		if status := call("POST /v1/trades?to=bob&wait=300", key, body, &problem); status != 500 || problem.Code != client.ErrNeedsUpgrade || g.trades() != 2 {
+			t.Errorf("the order gets %d and %v", status, &problem)
+		}
+	}
+}
