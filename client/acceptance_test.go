@@ -87,6 +87,12 @@ func TestNoCopyIsToldThatASavedOfferExpiredUnsaved(t *testing.T) {
 		if again, err := deal.Accept(ctx, o, offer); again == nil || again.ID != first.ID || err == nil {
 			t.Errorf("the repeat of trade %d is not answered as one: %v", first.Position, err)
 		}
+		if offer != outdated {
+			continue
+		}
+		if again, repeated, err := deal.AcceptUnder(ctx, o, offer, client.NewKey()); err != nil || !repeated || again.ID != first.ID {
+			t.Errorf("under a dated key it gives %v", err)
+		}
 	}
 }
 

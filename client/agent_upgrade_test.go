@@ -57,7 +57,7 @@ func TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce(t *testing.T) {
 	for _, dir := range []string{g.backUp(profile), profile} {
 		call := g.serveAgent(dir)
 		failed := g.drained(call)
-		if len(failed) != 2 || failed[0].Error.Code != client.ErrDamaged || failed[1].Key != "failed" || g.trades() != 5 {
+		if len(failed) != 2 || failed[0].Key != "failed" || failed[1].Error.Code != client.ErrDamaged || g.trades() != 5 {
 			t.Fatalf("the ledger has %d trades, and these failed: %+v", g.trades(), failed)
 		}
 		for _, key := range []string{"saved", "at:saved", "unsaved", "at:unsaved"} {

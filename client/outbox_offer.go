@@ -52,7 +52,16 @@ func (e *entry) place(ctx context.Context, m *Member, order Order) (_ *Receipt, 
 	}
 	receipt, repeated, err := m.Place(ctx, order)
 	err = e.judge(receipt, err)
-	if e == nil || e.Offer == nil || e.Reference == e.Offer.Reference || !errors.Is(err, code.ExpiredOffer) {
+	if e == nil || e.Offer == nil || !errors.Is(err, code.ExpiredOffer) && !errors.Is(err, code.BadOffer) {
+		return receipt, repeated, err
+	}
+	// The slot is empty and the offer's key is not in force, so nothing can be saved. If it has expired too, that is the final word.
+	if errors.Is(err, code.BadOffer) {
+		if closed := e.Offer.checkOpen(ctx, m); errors.Is(closed, code.ExpiredOffer) {
+			err = closed
+		}
+	}
+	if e.Reference == e.Offer.Reference {
 		return receipt, repeated, err
 	}
 	// A caller with no dated key may have accepted the offer in time, and then the deal stands.
