@@ -79,7 +79,9 @@ func TestNewKeysAreDatedByTheLedgersClock(t *testing.T) {
 			g.must(err)
 			return at.Sub(time.Now().Truncate(time.Second))
 		}
-		if lead() != 0 || m.NewKey() == m.NewKey() || p.callsDuring(func() { m.NewKey() }) != "" {
+		var first, second string
+		calls := p.callsDuring(func() { first, second = m.NewKey(), m.NewKey() })
+		if lead() != 0 || first == second || calls != "" {
 			t.Errorf("a new key is %v ahead, is not new, or takes a call", lead())
 		}
 		g.HandoverAgo(-time.Minute)

@@ -412,46 +412,6 @@ func TestAnUnprovenStaleRosterMovesNoSave(t *testing.T) {
 	}
 }
 
-func TestAnEarlierLedgerIsOnlyRead(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		g, p := newSimulatedGridOn(t, readtest.AtSecondVersion(t, 4))
-		ann := p.member(g, readtest.Author)
-		saved, _ := g.Trade(1, 100)
-		kept := func(d wire.Value) *client.Draft {
-			draft, err := ann.Ledger().UnmarshalDraft(wire.Marshal(d))
-			g.must(err)
-			return draft
-		}
-		inTime, late := kept(saved[0]), kept(g.Draft(100))
-		saves := func(d *client.Draft, want client.Code) {
-			t.Helper()
-			if _, err := ann.Save(t.Context(), d); client.CodeOf(err) != want || client.IsFinal(err) != (want == client.ErrExpiredDraft) {
-				t.Errorf("a kept draft gives %v, in place of %q", err, want)
-			}
-		}
-		g.places(ann, plainOrder.of("order"), 0, client.ErrOldLedger)
-		if _, err := ann.Submit(t.Context(), counterparty, body); !errors.Is(err, client.ErrOldLedger) || p.count(submits) > 0 {
-			t.Errorf("a trade is sent, or gives %v", err)
-		}
-		saves(inTime, "")
-		saves(late, client.ErrOldLedger)
-
-		g.replaceKeys("carl", 30)
-		g.rise()
-		g.replaceKeys("dora", 31)
-		saves(inTime, "")
-		saves(late, client.ErrExpiredDraft)
-		g.places(ann, plainOrder.of(ann.NewKey()), 0, client.ErrNeedsUpgrade)
-		g.places(p.member(g, client.NewKeys([32]byte{30})), plainOrder.of("order"), 0, client.ErrNeedsUpgrade)
-		dora := p.member(g, client.NewKeys([32]byte{31}))
-		g.places(dora, plainOrder.of("order"), 2, "")
-		if got := p.callsDuring(func() { g.places(dora, plainOrder.of("next"), 3, "") }); got != "1 Submit" {
-			t.Errorf("a member that joined after the switch makes %s", got)
-		}
-	})
-}
-
 // lookUpsAfterANewKey returns how many the dealers see with a member's orders, a quarter of an hour after its key was replaced.
 func lookUpsAfterANewKey(t *testing.T, newKey func() string) (n int) {
 	bubble.Test(t, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 const (
 	placeFile, ruleFile, cardsFile = "client/place.go", "client/rule.go", "client/cards.go"
-	keyFile, basisFile             = "client/key.go", "client/basis.go"
+	answerFile, basisFile          = "client/place_answer.go", "client/basis.go"
 )
 
 // orderFault matches what TestAKeyHasOneTrade says of a broken promise, and nothing that it says of a fault in itself.
@@ -49,7 +49,7 @@ var withIsLate = edit{placeFile, "// A refusal is an error", `func (p *placement
 
 var orderBugs = []orderBug{
 	{"a trade after its card's retirement ends the key", []edit{
-		{placeFile, "at.retired(card) { //", "false && at.retired(card) { //"},
+		{answerFile, "at.retired(card) { //", "false && at.retired(card) { //"},
 	}},
 	{"retired cards are not asked", []edit{
 		{placeFile, "range retired {", "range retired[:0] {"},
@@ -98,7 +98,7 @@ var orderBugs = []orderBug{
 		{ruleFile, "case errors.Is(f.unread, code.WrittenOff):", "case false:"},
 	}},
 	{"a trade that is written off gives no answer", []edit{
-		{placeFile, "case errors.Is(err, code.WrittenOff):", "case false:"},
+		{answerFile, "case errors.Is(err, code.WrittenOff):", "case false:"},
 	}},
 	{"a profile with no list goes on", []edit{
 		{placeFile, "	if p.listed {\n", "	if true {\n"},
@@ -108,7 +108,7 @@ var orderBugs = []orderBug{
 		withIsLate,
 	}},
 	{"the list is not read for later keys", []edit{
-		{placeFile, "	if isOld {\n		return p.answerOld", "	if p.listed, p.slot = p.listed || isOld, m.ledger.slot(m.keys, p.key); isOld && !p.isLate(ctx) {\n		return p.answerOld"},
+		{placeFile, "	if isOld {\n", "	if p.listed, p.slot = p.listed || isOld, m.ledger.slot(m.keys, p.key); isOld && !p.isLate(ctx) {\n"},
 		withIsLate,
 	}},
 	{"the list may be made before the switch", []edit{
