@@ -104,8 +104,8 @@ func submitByAddress() {
 	card, _ := m.Ledger().Roster().ByName(name)
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	// A process sends nothing before a quorum has shown that its outbox was not rolled back.
-	_, err = outbox.LearnFate(ctx, client.Order{Reference: reference, To: name, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
+	// A process sends nothing before a quorum has shown it which roster is in force.
+	_, _, err = m.RosterInForce(ctx)
 	must(err)
 	must(os.WriteFile("checked", nil, 0o600))
 	for _, err = os.Stat("checked"); err == nil && ctx.Err() == nil; _, err = os.Stat("checked") { // until the script removes it
