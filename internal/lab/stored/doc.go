@@ -1,3 +1,3 @@
-// Package stored has only tests. They show that the ledgers which format versions 1 and 2
-// left on their disks open, whole, in today's build.
+// Package stored has only tests. They show that the ledgers which each earlier
+// release left on their disks open, whole, in today's build.
 package stored

@@ -81,13 +81,27 @@ func save(t *testing.T, author, counterparty, reference, body string, position i
 	return saved
 }
 
-// saveStranded retries the trade that was in doubt when the ledger stopped.
+// saveStranded retries the trade that was in doubt when the ledger stopped. Its
+// draft can never be saved in version 4, so the upgrade reports it, and it is drafted anew.
 func saveStranded(t *testing.T) trade {
-	saved := save(t, "m6", "m0", "stranded", "stranded.body", 12)
-	if want := strings.TrimSpace(file(t, "stranded.id")); saved.ID != want {
-		t.Errorf("the outbox held the draft of %s, but %s was saved", want, saved.ID)
+	requireUnsent(t, "m6", "m0", file(t, "stranded.body"))
+	refused(t, "unknown_id", "m6", "lookup", strings.TrimSpace(file(t, "stranded.id")))
+	save(t, "m6", "m0", "stranded", "stranded.body", 12)
+	return save(t, "m6", "m0", "stranded", "stranded.body", 12)
+}
+
+// requireUnsent shows that a member's upgrade reports one order that was never saved.
+func requireUnsent(t *testing.T, member, to, body string) {
+	t.Helper()
+	var order struct {
+		To    string
+		Data  []byte
+		Taken bool
 	}
-	return saved
+	check(t, json.Unmarshal([]byte(as(t, member, "member", "upgrade")), &order))
+	if order.To != to || string(order.Data) != body || order.Taken {
+		t.Errorf("the upgrade of %s reports %+v", member, order)
+	}
 }
 
 func verifyEach(t *testing.T, trades []trade) {
@@ -116,7 +130,7 @@ func rebuildEach(t *testing.T, trades []trade) {
 	}
 }
 
-// retryEach shows that the outboxes still know their references.
+// retryEach shows that the members still know their references.
 func retryEach(t *testing.T, trades []trade) { retryWithSale(t, trades, 11) }
 
 func retryWithSale(t *testing.T, trades []trade, salePosition int) {

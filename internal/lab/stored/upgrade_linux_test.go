@@ -3,6 +3,7 @@ package stored
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,12 +22,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 )
@@ -56,15 +61,15 @@ func oldDealers(t *testing.T, c *devnet.Cluster) (dealers []devnet.Process) {
 	return dealers
 }
 
-func requireVersion2(t *testing.T, c *devnet.Cluster, nodes int) {
+func requireVersion(t *testing.T, c *devnet.Cluster, version uint32, nodes int) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		risen := slices.DeleteFunc(c.Statuses(t.Context(), c.Nodes()), func(s *remote.StatusReply) bool { return s == nil || s.Protocol != 2 || !s.CaughtUp })
+		risen := slices.DeleteFunc(c.Statuses(t.Context(), c.Nodes()), func(s *remote.StatusReply) bool { return s == nil || s.Protocol != version || !s.CaughtUp })
 		if len(risen) == nodes {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%d nodes are at version 2, want %d", len(risen), nodes)
+			t.Fatalf("%d nodes are at version %d, want %d", len(risen), version, nodes)
 		}
 	}
 }
@@ -80,20 +85,50 @@ func TestAnAbsentDealerCannotVetoTheUpgrade(t *testing.T) {
 			}
 		})
 		run(t, "sealed", start...)
-		withCluster(t, func(c *devnet.Cluster) { requireVersion2(t, c, 6) })
-		trades := append(storedTrades(t), save(t, "m7", "m2", "new", "trades/2.body", 12))
+		withCluster(t, func(c *devnet.Cluster) { requireVersion(t, c, 2, 6) })
+		refused(t, "old_ledger", "m7", "submit", "--to", "m2", "--ref", "new", "trades/2.body")
+		refused(t, "old_ledger", "m7", "member", "upgrade")
+		trades := append(storedTrades(t), saveFirstForm(t, "m7", "m2", "trades/2.body", 12))
 		rebuildEach(t, trades)
 
 		// The absent nodes come on their old folders, and the ledger then needs their seat.
 		run(t, "sealed", "dev", "start", "--dir", "run")
 		withCluster(t, func(c *devnet.Cluster) {
-			requireVersion2(t, c, 8)
+			requireVersion(t, c, 4, 8)
 			check(t, c.Handover(t.Context()))
 			check(t, c.WaitReady(t.Context()))
 			check(t, c.Kill(c.Where(func(p devnet.Process) bool { return !p.IsGateway() && p.Seat == 1 })...))
 		})
 		verifyEach(t, append(trades, save(t, "m7", "m2", "newer", "trades/3.body", 13)))
 	})
+}
+
+// saveFirstForm saves a trade as a member with an earlier build does, on a ledger that has not reached version 4.
+func saveFirstForm(t *testing.T, author, counterparty, body string, position int) trade {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	m, err := client.Open("run/members/" + author)
+	check(t, err)
+	defer m.Close()
+	to, err := m.Resolve(ctx, counterparty)
+	check(t, err)
+	var receipt *client.Receipt
+	withCluster(t, func(c *devnet.Cluster) {
+		draft := sharetest.FirstDraft(m.Keys(), c.Genesis.ID(), to, []byte(file(t, body)), time.Now())
+		for receipt == nil && ctx.Err() == nil { // as the SDK did, since a gateway may not have seen the last handover yet
+			sitting := c.Committee(ctx)
+			splitter, failure := share.NewSplitter(ledger.NewVerifier(c.Genesis).Scope(sitting.Epoch), sitting.Vault[0], sitting.AuditKey(), sitting.DeliveryKeys())
+			check(t, failure)
+			receipt, err = m.SaveSplit(ctx, splitter.Split(draft))
+		}
+	})
+	check(t, err)
+	text, err := json.Marshal(receipt)
+	check(t, errors.Join(err, os.WriteFile("first-form.receipt", text, 0o600)))
+	if receipt.Position != uint64(position) {
+		t.Errorf("the trade has position %d, want %d", receipt.Position, position)
+	}
+	return trade{placeOf(t, string(text)), author, counterparty, "", body, "first-form.receipt"}
 }
 
 // voteless links lose every vote, so that the ledger stays at the height at which it was stored.
@@ -252,7 +287,7 @@ func TestAnUpgradeKeepsEveryReceiptAndTheOldBuildCannotComeBack(t *testing.T) {
 			}
 		}
 		withCluster(t, func(c *devnet.Cluster) {
-			requireVersion2(t, c, 9)
+			requireVersion(t, c, 4, 9)
 			check(t, c.Down())
 			for _, p := range c.Nodes() {
 				refuses := func(dirs ...string) {

@@ -38,7 +38,7 @@ func TestALedgerOfFormatVersion2OpensWhole(t *testing.T) {
 		retryWithSale(t, trades, 14)
 		first, _, _ := try("sealed", "deal", "accept", "--profile", "run/members/m1", "deals/standing.offer") // it fails as replayed
 		samePlace(t, first, "deals/standing.receipt")
-		resumeAgent(t)
+		resumeAgent(t, 19)
 
 		// The ledger had 18 trades and the agent's queue two, so no retry has saved another.
 		run(t, "sealed", "dev", "handover", "--dir", "run")
@@ -86,7 +86,7 @@ func beginsAs(t *testing.T, lines, stored string) {
 }
 
 // resumeAgent shows that the agent saves what it had queued, and still knows its keys.
-func resumeAgent(t *testing.T) {
+func resumeAgent(t *testing.T, nextPosition int) {
 	agent := exec.Command("sealed-agent", "--profile", "run/members/m7", "--listen", "127.0.0.1:7450")
 	agent.Stderr = os.Stderr
 	check(t, agent.Start())
@@ -106,7 +106,7 @@ func resumeAgent(t *testing.T) {
 			t.Fatalf("the queue still has %s", call("outbox"))
 		}
 	}
-	settled := as(t, "settlement", "settle", "--from", "19")
+	settled := as(t, "settlement", "settle", "--from", fmt.Sprint(nextPosition))
 	for _, body := range []string{"queued", "keyless"} {
 		if times := strings.Count(settled, `"`+base64.StdEncoding.EncodeToString([]byte(body))+`"`); times != 1 {
 			t.Errorf("the trade %q was saved %d times", body, times)
