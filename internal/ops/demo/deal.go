@@ -18,7 +18,7 @@ const school, bakery = "m0", "m1"
 
 func (d *demo) deal(ctx context.Context) error {
 	noon := time.Now().UTC().Truncate(24 * time.Hour).Add(36 * time.Hour)
-	offer, err := deal.Propose(ctx, d.seller, deal.Terms{
+	offer, err := deal.ProposeOnce(ctx, d.seller, d.seller.NewKey(), deal.Terms{
 		Seller: school, Buyer: bakery, AmountWh: 42_000, Price: 72_500, Start: noon, End: noon.Add(time.Hour), Note: "7.25" + mark,
 	})
 	if err != nil {
@@ -29,14 +29,15 @@ func (d *demo) deal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := deal.Accept(ctx, outbox, offer)
+	key := d.buyer.NewKey()
+	receipt, _, err := deal.AcceptUnder(ctx, outbox, offer, key)
 	if err != nil {
 		return err
 	}
-	if _, err := deal.Accept(ctx, outbox, offer); !errors.Is(err, client.ErrReplayed) {
-		return fmt.Errorf("a second acceptance was not refused: %v", err)
+	if again, repeated, err := deal.AcceptUnder(ctx, outbox, offer, key); err != nil || !repeated || again.ID != receipt.ID {
+		return fmt.Errorf("a second acceptance did not get the first receipt: %v", err)
 	}
-	d.shown("The bakery accepts it, at position %d. Accepting it again is told %s.", receipt.Position, client.ErrReplayed)
+	d.shown("The bakery accepts it, at position %d. Accepting it again gives the same receipt.", receipt.Position)
 
 	if err := d.findInInbox(ctx, offer, receipt); err != nil {
 		return err

@@ -91,7 +91,38 @@ func (d *demo) trade(ctx context.Context) (err error) {
 		return fmt.Errorf("a third member was not refused: %v", err)
 	}
 	d.shown("A neighbour who asks for it is told %s.", client.ErrNotAuthorized)
+	return d.retry(ctx)
+}
+
+// retry shows that the ledger, and no file of the member's, knows whether an order is new.
+func (d *demo) retry(ctx context.Context) error {
+	body := []byte("5 kWh at 6.90" + mark)
+	order := client.Order{Reference: d.seller.NewKey(), To: bakery, Body: fixed(body)}
+	first, _, err := d.seller.Place(ctx, order)
+	if err != nil {
+		return err
+	}
+	d.saved[first.ID] = body
+	restarted, err := client.Open(d.cluster.ProfileDir(school))
+	if err != nil {
+		return err
+	}
+	defer restarted.Close()
+	if again, repeated, err := restarted.Place(ctx, order); err != nil || !repeated || again.ID != first.ID {
+		return fmt.Errorf("a repeated order did not get its first receipt: %v", err)
+	}
+	order.Body = fixed([]byte("6 kWh at 6.90" + mark))
+	if _, _, err := restarted.Place(ctx, order); !errors.Is(err, client.ErrReplayed) {
+		return fmt.Errorf("a second trade under one key was not refused: %v", err)
+	}
+	d.say("The school saves another trade under a key of its own, restarts, and sends it again.")
+	d.shown("It gets the first receipt, of position %d. Another amount under that key is told %s.", first.Position, client.ErrReplayed)
 	return nil
+}
+
+// fixed returns the Body of an order whose bytes do not depend on its parties' keys.
+func fixed(body []byte) func(from, to client.Address) ([]byte, error) {
+	return func(_, _ client.Address) ([]byte, error) { return body, nil }
 }
 
 func (d *demo) market(ctx context.Context) error {
@@ -198,13 +229,14 @@ func (d *demo) save(ctx context.Context, count int) error {
 	for i := range count {
 		from, to := members[i%len(members)], members[(i+1)%len(members)]
 		body := fmt.Appendf(nil, "%d kWh at %.2f%s", 1+rand.IntN(90), 4+8*rand.Float64(), mark)
-		draft, err := from.Prepare(to.Address(), body)
+		order := client.Order{Reference: from.NewKey(), Address: to.Address(), Body: fixed(body)}
+		id, err := from.OrderID(order.Reference)
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		d.saved[draft.ID()] = body
+		d.saved[id] = body
 		group.Go(func() error {
-			_, err := from.Save(ctx, draft)
+			_, _, err := from.Place(ctx, order)
 			return err
 		})
 	}
