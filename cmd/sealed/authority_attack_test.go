@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -135,7 +136,7 @@ func (c *attackedCluster) saveTrade() (read []string) {
 	file := filepath.Join(c.TempDir(), "trade")
 	check(c.T, os.WriteFile(file, []byte("m0 sells m1 40 kWh at 0.21"), 0o600))
 	var receipt struct{ ID string }
-	check(c.T, json.Unmarshal([]byte(c.succeeds("submit", "--profile", c.ProfileDir("m0"), "--to", "m1", file)), &receipt))
+	check(c.T, json.Unmarshal([]byte(c.succeeds("submit", "--profile", c.ProfileDir("m0"), "--to", "m1", "--ref", client.NewKey(), file)), &receipt))
 	return []string{"read", "--profile", c.ProfileDir("m2"), receipt.ID}
 }
 

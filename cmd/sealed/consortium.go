@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/config"
 )
 
 type proposeReplaceAuthority struct {
@@ -123,6 +124,11 @@ func (c *proposeSetAddress) Validate() error {
 }
 
 func (c *proposeSetAddress) Run(ctx context.Context) error {
+	for move := range slices.Chunk(c.Moves, 2) {
+		if config.CheckAddresses("address", move[1]) != nil {
+			return code.BadConfig.Errorf("%q is not one address; give the host:port of %s, like node1.example.org:7400", move[1], move[0])
+		}
+	}
 	return c.propose(ctx, authority.MoveNodes, func(p *authority.Proposal, r *genesis.Registry) error {
 		for move := range slices.Chunk(c.Moves, 2) {
 			node, seat, listed := r.NodeNamed(move[0])

@@ -22,18 +22,18 @@ type dealCommands struct {
 
 type dealOffer struct {
 	profileFlag
-	To       string        `required:"" placeholder:"MEMBER" help:"The other party, by its name on the roster."`
-	Sell     bool          `required:"" xor:"side" help:"Offer to sell."`
-	Buy      bool          `required:"" xor:"side" help:"Offer to buy."`
-	Wh       uint64        `required:"" placeholder:"N" help:"The amount, in watt-hours."`
-	Price    int64         `required:"" signed:"" placeholder:"N" help:"Millionths of the currency for a kWh. Below zero the seller pays."`
-	Start    time.Time     `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
-	Minutes  uint32        `default:"15" help:"How long delivery lasts."`
-	ValidFor time.Duration `default:"15m" help:"How long the offer can be accepted. It cannot be withdrawn before."`
-	Expires  time.Time     `placeholder:"TIME" help:"When the offer expires, in place of --valid-for."`
-	Ref      string        `placeholder:"KEY" help:"A key from 'sealed key'. The same key and terms give the same deal, which counts once. The defaults then go by the key's time."`
-	Note     string        `placeholder:"TEXT" help:"A note that both parties sign."`
-	Timeout  time.Duration `default:"30s" help:"How long to keep trying, if a newer roster is needed."`
+	To       string         `required:"" placeholder:"MEMBER" help:"The other party, by its name on the roster."`
+	Sell     bool           `required:"" xor:"side" help:"Offer to sell."`
+	Buy      bool           `required:"" xor:"side" help:"Offer to buy."`
+	Wh       uint64         `required:"" placeholder:"N" help:"The amount, in watt-hours."`
+	Price    int64          `required:"" signed:"" placeholder:"N" help:"Millionths of the currency for a kWh. Below zero the seller pays."`
+	Start    time.Time      `placeholder:"TIME" help:"When delivery starts, as in 2027-06-01T12:00:00+02:00. The default is the next quarter of an hour."`
+	Minutes  uint32         `default:"15" help:"How long delivery lasts."`
+	ValidFor *time.Duration `xor:"expiry" placeholder:"DURATION" help:"How long the offer can be accepted. It cannot be withdrawn before. The default is 15m."`
+	Expires  time.Time      `xor:"expiry" placeholder:"TIME" help:"When the offer expires, in place of --valid-for."`
+	Ref      string         `placeholder:"KEY" help:"A key from 'sealed key'. The same key and terms give the same deal, which counts once. The defaults then go by the key's time."`
+	Note     string         `placeholder:"TEXT" help:"A note that both parties sign."`
+	Timeout  time.Duration  `default:"30s" help:"How long to keep trying, if a newer roster is needed."`
 }
 
 func (c *dealOffer) Validate() error {
@@ -60,9 +60,10 @@ func (c *dealOffer) Run(ctx context.Context) error {
 			return err
 		}
 		start := cmp.Or(c.Start, trueTime.Truncate(quarter).Add(quarter))
+		validFor := *cmp.Or(c.ValidFor, new(deal.DefaultValidity))
 		terms := deal.Terms{
 			Seller: name, Buyer: c.To, Price: c.Price, AmountWh: c.Wh, Note: c.Note,
-			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: cmp.Or(c.Expires, made.Add(c.ValidFor)),
+			Start: start, End: start.Add(time.Duration(c.Minutes) * time.Minute), Expires: cmp.Or(c.Expires, made.Add(validFor)),
 		}
 		if c.Buy {
 			terms.Seller, terms.Buyer = c.To, name

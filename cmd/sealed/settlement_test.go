@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 	"log"
 	"os"
 	"path/filepath"
@@ -13,6 +15,9 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/profiles"
 )
 
@@ -41,13 +46,22 @@ func sell(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	draft, err := seller.Prepare(to, body)
+
+	// The SDK refuses to send a trade that would bind nobody, so this splits it as a careless client would.
+	cluster, err := devnet.Open(ts.MkAbs("run"))
 	ts.Check(err)
-	// A Ledger that has a roster would refuse those that bind nobody.
-	careless, err := client.Connect(seller.Ledger().Genesis(), client.Options{Gateways: seller.Ledger().Gateways()})
+	defer cluster.Close()
+	inForce, err := client.LoadRoster(cluster.RosterPath(), cluster.Genesis)
 	ts.Check(err)
-	defer careless.Close()
-	_, err = careless.Member(seller.Keys()).Save(ctx, draft)
+	draft, err := share.NewDraft(seller.Keys(), cluster.Genesis.ID(), to, body, time.Now(), rand.Reader)
+	ts.Check(err)
+	sitting := cluster.Committee(ctx)
+	splitter, err := share.NewSplitter(ledger.NewVerifier(cluster.Genesis).Scope(sitting.Epoch), sitting.Vault[0], sitting.AuditKey(), sitting.DeliveryKeys())
+	ts.Check(err)
+	split := splitter.Under(inForce.Number).Split(draft)
+	for _, err = seller.SaveSplit(ctx, split); errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil; _, err = seller.SaveSplit(ctx, split) {
+		time.Sleep(50 * time.Millisecond) // the gateway has just been started
+	}
 	ts.Check(err)
 }
 

@@ -35,6 +35,7 @@ func TestStatusDoesNotSayYesThroughAPartition(t *testing.T) {
 		}
 		running.Go(func() { run(ctx, cluster.ConfigPath(p), daemon.Options{Log: io.Discard, Sockets: panel}) })
 	}
+	check(t, cluster.WaitReady(ctx)) // which has the first roster ordered
 	sealed := func(args ...string) (string, error) {
 		out, err := exec.CommandContext(ctx, "sealed", args...).CombinedOutput()
 		return strings.TrimSpace(string(out)), err
