@@ -68,7 +68,12 @@ func TestTypeScriptAndGoReadEachOther(t *testing.T) {
 			must(t, err)
 			file, _ := json.Marshal(ours)
 			ts.expect("", task{Profile: profile, Verb: "verify", Receipt: file})
-			theirs := ts.saves(c.Genesis, task{Profile: profile, Verb: "submit", To: "m0", Body: body})
+			order := task{Profile: profile, Verb: "place", Key: client.NewKey(), To: "m0", Body: body}
+			theirs := ts.saves(c.Genesis, order)
+			same := client.Order{Reference: order.Key, To: "m0", Body: func(_, _ client.Address) ([]byte, error) { return body, nil }}
+			if again, repeated, err := openMember(t, c, "m1").Place(ctx, same); err != nil || !repeated || again.Position != theirs.Position {
+				t.Fatalf("Go repeats the order, and gets %+v and %v", again, err)
+			}
 			if ours.Epoch != epoch || theirs.Epoch != epoch {
 				t.Fatalf("saved in epochs %d and %d", ours.Epoch, theirs.Epoch)
 			}

@@ -3,7 +3,7 @@
 ## The problem
 
 Version 4 changes the bytes of a trade, and moves the decision whether an order is new from a file to the ledger. The TypeScript client had no keys for orders at all:
-a caller that lost its draft could only send the trade again. It also proved the tip before each save by name, and its `member.ts` was one class of 600 lines with 22 fields, in which the new rule had no place.
+a caller that lost its draft could only send the trade again. It also proved the tip before each save by name, and its `member.ts` was one class of 600 lines with over 20 fields, in which the new rule had no place.
 
 ## What was built
 
@@ -20,7 +20,7 @@ The keyed form was written from the formulas, before Go's vectors existed, and m
 | TypeScript, by comparing | An order to a counterparty's new address was called `replayed` if the roster at hand was too old to know that address. It now proves the tip before it calls an address unknown. |
 | TypeScript, by comparing | A call that split again after `stale_roster`, and then got the receipt of its own first split, called that a repeat. It now remembers all its drafts. |
 | TypeScript, by a test | A mark in the list has 12 bytes, and 16 were guessed. The list's bytes were described only by Go's code. |
-| The specification | A key in quotes is defined by "the escapes of Go". TypeScript needs a regular expression for Go's string literals, and Go's way of quoting for the old spellings. A test holds 50 keys to one ID or one refusal in both clients. |
+| The specification | A key in quotes is defined by "the escapes of Go". TypeScript needs a regular expression for Go's string literals, and Go's way of quoting for the old spellings. A test holds about 50 keys to one ID or one refusal in both clients. |
 | The specification | A block gives no length for its body, so its seal cannot be reached without parsing every kind of note. The seal is taken from the block's end instead. It signs the header, so a wrong cut can only fail. |
 
 ## Choices
