@@ -8,6 +8,9 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
 
@@ -54,6 +57,37 @@ func TestEverySpellingOfAKeyHasOneBareForm(t *testing.T) {
 			t.Errorf("%+.20q gives %+.20q, %v", typed, bare, err)
 		}
 	}
+}
+
+// A keyVector is a text as it was typed, and what every SDK must make of it.
+type keyVector struct {
+	Typed string `json:"typed"`
+	Bare  string `json:"bare"` // or empty, if it is malformed
+	Time  string `json:"time"` // or empty, if it has none
+	ID    string `json:"id"`   // of its slot, for the seed 1, 0, 0… on the ledger whose ID is 2, 0, 0…
+}
+
+func TestKeyVectors(t *testing.T) {
+	var vectors []keyVector
+	for _, typed := range []string{
+		"order-17", "01890a5d-ac96-774b-bcce-b302099a8057", "AT:noon", "café 7", "می\u200cخواهم", `a"b`, `"a"b"`, `"a\qb"`, "'a'",
+		"at:2027-06-01T12:00:07Z/x", "at:1970-01-01T00:00:00Z/", "at:2999-12-31T23:59:59Z/a/b",
+		"\ufefforder-17\r\n", "\u00a0order-17\u3000", "order-17\u0085", "\u200dorder-17", `"order-17"`, `" \"order\x2d17\"\r"`, "cafe\u0301 7",
+		"", " ", `""`, "a\tb", "a\u200bb", "a\u00adb", "at:", "at:2027-06-01T12:00:00Z", "at:2027-02-30T12:00:00Z/x", "at:2027-06-01T24:00:00Z/x",
+		"at:2027-06-01T12:00:60Z/x", "at:2027-06-01T12:00:00.000Z/x", "at:1969-12-31T23:59:59Z/x", "at:3000-01-01T00:00:00Z/x",
+		strings.Repeat("é", client.MaxKey/2), strings.Repeat("é", client.MaxKey/2) + "e",
+	} {
+		v := keyVector{Typed: typed}
+		if bare, err := client.BareKey(typed); err == nil {
+			birth := uint32(share.Undated)
+			if at, dated, _ := client.KeyTime(bare); dated {
+				v.Time, birth = at.Format(time.RFC3339), share.BirthAt(at)
+			}
+			v.Bare, v.ID = bare, readtest.Author.Slot(digest.Hash{2}, birth, bare).ID().String()
+		}
+		vectors = append(vectors, v)
+	}
+	sharetest.Golden(t, "keys.json", vectors)
 }
 
 func FuzzABareKeyIsItsOwnBareForm(f *testing.F) {

@@ -296,3 +296,37 @@ func TestPartiesVectors(t *testing.T) {
 		}
 	}
 }
+
+// A keyedPartiesVector is a partiesVector for a trade of version 4, which names its author's read key too.
+type keyedPartiesVector struct {
+	Name    string           `json:"name"`
+	From    share.Address    `json:"from"`
+	To      share.Address    `json:"to"`
+	InForce ledger.RosterRef `json:"in_force"`
+	Verdict string           `json:"verdict"` // the author, the counterparty and the refusal, with a slash between each
+}
+
+func TestKeyedPartiesVectors(t *testing.T) {
+	r := vectorRoster()
+	if err := r.Verify(vectorGenesis()); err != nil {
+		t.Fatal(err)
+	}
+	oldAnn, bob, ann, eve := r.Cards[0].Address, r.Cards[1].Address, r.Cards[2].Address, card("eve", 5).Address
+	reading := func(signer, reader share.Address) share.Address {
+		return share.Address{Sign: signer.Sign, Read: reader.Read}
+	}
+	for _, v := range sharetest.Golden(t, "keyed-parties.json", []keyedPartiesVector{
+		{"by a whole address", ann, bob, r.Ref(), "ann/bob/"},
+		{"hidden from its author", reading(ann, eve), bob, r.Ref(), "/bob/wrong_read_key"},
+		{"with its author's old read key", reading(ann, oldAnn), bob, r.Ref(), "/bob/wrong_read_key"},
+		{"with another member's tag as its author's", reading(bob, ann), bob, r.Ref(), "/bob/wrong_read_key"},
+		{"hidden from its counterparty", ann, reading(bob, eve), r.Ref(), "ann//wrong_read_key"},
+		{"hidden from a retired author", reading(oldAnn, eve), bob, r.Ref(), "/bob/retired_author"},
+		{"hidden from its author, and to a stranger", reading(ann, eve), eve, r.Ref(), "//unknown_counterparty"},
+	}) {
+		p, err := r.Verdict(v.From, v.To, v.InForce)
+		if got := p.Author + "/" + p.To + "/" + string(p.Refusal); got != v.Verdict || err != nil {
+			t.Errorf("%s: got %s and %v, want %s", v.Name, got, err, v.Verdict)
+		}
+	}
+}
