@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
@@ -65,5 +66,61 @@ func TestADestroyedSlotThatLooksTornLosesNoVote(t *testing.T) {
 	}
 	if r := read(t, mem); !same(r, last) {
 		t.Errorf("it resumes from %s", describe(r))
+	}
+}
+
+// A volume is mounted late, so the dealer first starts, twice, without one of the copies.
+func TestACopyThatIsPutBackEndsTheAbstention(t *testing.T) {
+	for _, path := range []string{recordPath, markPath} {
+		mem := saved(t, history)
+		away := content(t, mem, path)
+		must(t, mem.Remove(path))
+		for range 2 {
+			if r := read(t, mem); r.Forgotten != next+1 {
+				t.Errorf("without %s: %s", path, describe(r))
+			}
+		}
+		put(t, mem, path, away)
+		if r := read(t, mem); !same(r, last) {
+			t.Errorf("with %s back: %s", path, describe(r))
+		}
+	}
+}
+
+func TestOneCopyThatIsPutBackDoesNotEndAnAbstentionForBoth(t *testing.T) {
+	for _, path := range []string{recordPath, markPath} {
+		mem := saved(t, history)
+		away := content(t, mem, path)
+		must(t, mem.Remove(recordPath))
+		must(t, mem.Remove(markPath))
+		read(t, mem)
+		put(t, mem, path, away)
+		if r := read(t, mem); r.Forgotten != next+1 {
+			t.Errorf("with only %s back: %s", path, describe(r))
+		}
+	}
+}
+
+func TestOnlyARecordAsLateAsTheMirrorEndsTheAbstention(t *testing.T) {
+	for saves := range len(history) {
+		mem := saved(t, history)
+		must(t, mem.Remove(recordPath))
+		read(t, mem)
+		read(t, mem)
+		put(t, mem, recordPath, content(t, saved(t, history[:saves]), recordPath))
+		for range 2 {
+			if r := read(t, mem); r.Forgotten != next+1 {
+				t.Errorf("with a file of %d saves: %s", saves, describe(r))
+			}
+		}
+	}
+}
+
+func TestAnAbstentionOfLongAgoDoesNotMakeTheNextFinal(t *testing.T) {
+	for forgotten, provisional := range map[uint64]bool{0: true, 8: true, 9: false, 11: false} {
+		a := abstentionOf(ibft.Record{}, true, mirrorCopy{Record: ibft.Record{Forgotten: forgotten}}, 10)
+		if a.through() != 11 || a.provisional() != provisional {
+			t.Errorf("after one through height %d: %+v", forgotten, a)
+		}
 	}
 }

@@ -51,9 +51,9 @@ type Store struct {
 // began, the caller must have seen a quorum of dealers be no further along than that.
 func Open(cfg Config, next uint64) (*Store, ibft.Record, error) {
 	s := &Store{cfg: cfg, files: files{cfg.FS, cfg.Dir, cfg.Chain.Epoch}}
-	err := s.load(next)
+	forgotten, err := s.load(next)
 	if err == nil {
-		err = s.rewrite()
+		err = s.rewrite(forgotten)
 	}
 	if err != nil {
 		return nil, ibft.Record{}, fmt.Errorf("opening the signing record in %s: %w", cfg.Dir, err)
@@ -65,53 +65,65 @@ func Open(cfg Config, next uint64) (*Store, ibft.Record, error) {
 //
 // It then abstains at every height at which it can have signed. A dealer signs at a height only once it has stored the block
 // before. A quorum had not stored block next, so no later block had a seal, and nobody had signed beyond next+1.
-func (s *Store) load(next uint64) error {
+func (s *Store) load(next uint64) (abstention, error) {
 	own, lost := s.files.read()
 	if lost == nil && own.key != s.cfg.Key {
 		own, lost = summary{}, fmt.Errorf("it is another dealer's: %w", disk.ErrCorrupt)
 	}
 	if lost != nil && !isLost(lost) {
-		return lost
+		return abstention{}, lost
 	}
-	mirrored, known := s.readMirror()
-	if !known {
+	mirrored := s.readMirror()
+	forgotten := abstentionOf(own.Record, lost != nil, mirrored, next)
+	if mirrored.lost {
 		lost = errors.Join(lost, errors.New("its copy beside the node's key is gone"))
 	}
-	s.record = own.Join(mirrored)
-	s.findProof(mirrored)
-	if lost != nil {
-		s.record.Forgotten = max(s.record.Forgotten, next+1)
-	}
+	s.record = own.Join(mirrored.Record)
+	s.findProof(mirrored.Record)
+	s.record.Forgotten = forgotten.through()
 	switch {
 	case s.record.Forgotten < next:
 	case HasConsent(s.cfg.FS, s.cfg.Dir, next):
 		s.cfg.Log.Error("voting although the record of this dealer's votes is lost, as its operator has ordered", "height", next)
 		s.record.Forgotten = 0
-		return errors.Join(s.cfg.FS.Remove(s.files.consent(next)), disk.SyncDir(s.cfg.FS, s.cfg.Dir))
+		return abstention{}, errors.Join(s.cfg.FS.Remove(s.files.consent(next)), disk.SyncDir(s.cfg.FS, s.cfg.Dir))
 	default:
 		s.cfg.Log.Error("the record of this dealer's votes is lost, so it abstains until the others have decided two blocks; "+
 			"it keeps its keys and shares", "error", lost, "next_height", next, "abstains_through", s.record.Forgotten)
 	}
-	return nil
+	return forgotten, nil
 }
 
-func (s *Store) readMirror() (r ibft.Record, known bool) {
+// provisionalMark follows the summary in the mirror if the abstention there is only for a lost file. Earlier
+// builds take such a copy for lost, and so abstain too.
+const provisionalMark = 1
+
+func (s *Store) readMirror() mirrorCopy {
 	data, known := s.cfg.Mirror.Record(s.files.epoch)
 	if len(data) == 0 {
-		return r, known
+		return mirrorCopy{lost: !known}
+	}
+	size := summarySizes[summaryVersion]
+	provisional := len(data) == size+1 && data[0] == summaryVersion && data[size] == provisionalMark
+	if provisional {
+		data = data[:size]
 	}
 	var mirrored summary
 	if wire.Unmarshal(data, &mirrored) != nil || mirrored.key != s.cfg.Key {
-		return r, false
+		return mirrorCopy{lost: true}
 	}
-	return mirrored.Record, true
+	return mirrorCopy{Record: mirrored.Record, provisional: provisional}
 }
 
 // rewrite makes the record durable in both places, and only then removes the files of the CometBFT engine. A sync
 // of the old file would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
-func (s *Store) rewrite() error {
-	data := s.summary(s.record)
-	content := s.files.fill(data, proofsAt)
+func (s *Store) rewrite(forgotten abstention) error {
+	inFile, inMirror := s.record, s.summary(s.record)
+	inFile.Forgotten = forgotten.file
+	if forgotten.provisional() {
+		inMirror = append(inMirror, provisionalMark)
+	}
+	content := s.files.fill(s.summary(inFile), proofsAt)
 	if s.record.Lock.Block != nil {
 		proof := encodeProof(s.record.Lock)
 		if err := s.setSpare(proof); err != nil {
@@ -120,7 +132,7 @@ func (s *Store) rewrite() error {
 		content = append(content, frame(proof)...)
 	}
 	s.proof = extent{proofsAt, len(content)}
-	if err := s.writeBoth(data, func() error { return s.files.replace(content) }); err != nil {
+	if err := s.writeBoth(inMirror, func() error { return s.files.replace(content) }); err != nil {
 		return err
 	}
 	if err := s.files.removeOld(); err != nil {
