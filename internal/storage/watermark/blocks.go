@@ -22,10 +22,12 @@ type blockFile struct {
 	fs   disk.FS
 	path string
 	mu   sync.Mutex // held over each write
+
+	checkFolder func() error
 }
 
 func (f *File) blockFile(name string) *blockFile {
-	return &blockFile{fs: f.fs, path: strings.TrimSuffix(f.path, Suffix) + "." + name + Suffix}
+	return &blockFile{fs: f.fs, path: strings.TrimSuffix(f.path, Suffix) + "." + name + Suffix, checkFolder: f.checkFolder}
 }
 
 // write makes data durable if it is still wanted. A crash leaves the old content, the new one, or none.
@@ -40,6 +42,9 @@ func (b *blockFile) write(data []byte, wanted func() bool) error {
 	file, err := b.fs.OpenReadWrite(b.path, disk.Category)
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", b.path, err)
+	}
+	if err := b.checkFolder(); err != nil { // after the file is open, so that no mount can come between
+		return errors.Join(err, file.Close())
 	}
 	if _, err = file.WriteAt(frame(data), 0); err == nil {
 		err = file.SyncData()

@@ -32,6 +32,9 @@ func (f *File) OweColumns() error {
 
 // SettleDebt notes that the node durably holds its columns again.
 func (f *File) SettleDebt() error {
+	if err := f.checkFolder(); err != nil {
+		return err
+	}
 	f.owes.Store(false)
 	return disk.Shred(f.fs, f.path+debtSuffix)
 }

@@ -33,6 +33,8 @@
 // a block, a seat or a signature. The node then begins a new one that is unsure, which a restart does not change.
 // It tells no height and does not count itself, so it needs a quorum of other dealers to catch up, or f + 1 to
 // answer. In the epoch that then sits it abstains for two blocks. A running node writes the file again from memory
-// if it is missing or was replaced. It looks after each change, before a signature leaves, and once a second. So a
-// signing record or a lock's spare that loses its name is no worse than a rollback of the data folder.
+// if it is missing or was replaced by an older one. It looks after each change, before a signature leaves, and once a
+// second. So a signing record or a lock's spare that loses its name is no worse than a rollback of the data folder.
+// If the file that has taken the name knows more, as on a volume that was mounted late, the node changes neither
+// it nor the files beside it, and stops with [ErrReturned].
 package watermark

@@ -96,6 +96,7 @@ func (f *File) replace(m *Mark) error {
 		_ = f.file.Close() // nothing more is wanted of it
 	}
 	f.file = file
+	f.opened.Store(&file)
 	return nil
 }
 
@@ -113,13 +114,4 @@ func (f *File) write(m *Mark, d durability) error {
 		return err
 	}
 	return f.replaceIfDisplaced(m)
-}
-
-// replaceIfDisplaced writes the file anew if the open one is no longer the one that a start would read.
-func (f *File) replaceIfDisplaced(m *Mark) error {
-	if !errors.Is(disk.Named(f.fs, f.path, f.file), disk.ErrDisplaced) {
-		return nil
-	}
-	f.mended = true
-	return f.replace(m)
 }

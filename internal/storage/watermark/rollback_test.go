@@ -25,7 +25,7 @@ func (m *earlierMark) Code(c *wire.Codec) {
 }
 
 func TestTheMarkOfVolumesSurvivesGoingBackAndForth(t *testing.T) {
-	f := &File{fs: disktest.NewMem(), path: "/key.mark"}
+	f := open(t, disktest.NewMem(), Mark{})
 	named := Verified{Seat: 3, Archives: []ReadBack{{Archive: "north", Volumes: 7, Last: digest.Hash{7}, Doubted: []uint64{2}}}}
 	if err := f.SetVerified(named); err != nil || !reflect.DeepEqual(f.Verified(), named) {
 		t.Fatalf("this build reads %+v (%v)", f.Verified(), err)

@@ -85,6 +85,9 @@ func (f *File) readVerified(suffix string) (v Verified) {
 
 // SetVerified must not run beside itself.
 func (f *File) SetVerified(v Verified) error {
+	if err := f.checkFolder(); err != nil {
+		return err
+	}
 	if err := disk.Replace(f.fs, f.path+archivesSuffix, wire.Marshal(&v)); err != nil {
 		return err
 	}

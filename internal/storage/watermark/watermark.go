@@ -69,6 +69,8 @@ type File struct {
 	mark atomic.Pointer[Mark]
 	owes atomic.Bool
 
+	opened atomic.Pointer[disk.File] // file, for those who do not hold mu
+
 	spares [2]*blockFile
 	tip    *blockFile
 
@@ -101,7 +103,7 @@ func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey,
 	case m.owner == ownerOf(digest.Watermark, ledger, node):
 		// The CometBFT engine's builds refuse a watermark of another owner, but only one that shows a signature.
 		m.Signed = max(m.Signed, 1)
-	case m.owner != owner && (m.Height > 0 || m.Signed > 0):
+	case m.owner != owner && m.used():
 		return nil, fmt.Errorf("%s: %w", f.path, ErrForeign)
 	case m.owner != owner: // a start with the wrong settings left it, and did nothing else
 		m = past
@@ -207,7 +209,7 @@ func (f *File) SetRecord(epoch, signed uint64, record []byte) error {
 	})
 }
 
-// Mend writes the file again from memory if it is gone or was replaced, as every change does too.
+// Mend writes the file again from memory if it is gone or was replaced by an older one, as every change does too.
 // It reports whether that has happened since its last call. It waits for no change.
 func (f *File) Mend() (mended bool, err error) {
 	if !f.mu.TryLock() {

@@ -1,0 +1,124 @@
+package watermark
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"syscall"
+	"testing"
+
+	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
+)
+
+// A folder is a real one, since only files with inodes can be seen to have been replaced.
+type folder struct {
+	t   *testing.T
+	dir string
+}
+
+func (d folder) open(fsys disk.FS, past Mark) *File {
+	f, err := Open(fsys, filepath.Join(d.dir, "key"), digest.Hash{1}, sign.PublicKey{2}, past)
+	must(d.t, err)
+	d.t.Cleanup(f.Close)
+	return f
+}
+
+// used returns a folder whose watermark has had so many of life's changes, and has a file of each kind beside it.
+func used(t *testing.T, changes int) folder {
+	d := folder{t, t.TempDir()}
+	f := d.open(disk.OS, Mark{})
+	must(t, errors.Join(f.SetTip(7, []byte("tip")), f.SetSpare(3, 0, []byte("spare")), f.OweColumns(), f.SetVerified(Verified{Seat: 1})))
+	for _, change := range life[:changes] {
+		must(t, change.do(f))
+	}
+	return d
+}
+
+// mount puts another folder in d's place.
+func (d folder) mount(volume folder) {
+	must(d.t, errors.Join(os.Rename(d.dir, filepath.Join(d.t.TempDir(), "beneath")), os.Rename(volume.dir, d.dir)))
+}
+
+func (d folder) contents() map[string][]byte {
+	entries, err := os.ReadDir(d.dir)
+	must(d.t, err)
+	files := make(map[string][]byte)
+	for _, e := range entries {
+		files[e.Name()], err = os.ReadFile(filepath.Join(d.dir, e.Name()))
+		must(d.t, err)
+	}
+	return files
+}
+
+func mend(f *File) error {
+	_, err := f.Mend()
+	return err
+}
+
+func TestNothingIsWrittenOverAWatermarkThatComesLate(t *testing.T) {
+	standIns := map[string]func(folder) *File{
+		"blank": func(d folder) *File { return d.open(disk.OS, Mark{}) },
+		"unsure": func(d folder) *File {
+			return d.open(disk.OS, Mark{Height: 20, Decrees: 1, Epochs: 4, Signed: 11, Unsure: true})
+		},
+		"caught up, with no record": func(d folder) *File {
+			f := d.open(disk.OS, Mark{Height: 20, Decrees: 1, Epochs: 4, Signed: 11, Unsure: true})
+			must(t, f.Confirm(3))
+			return f
+		},
+	}
+	writes := map[string]func(*File) error{
+		"mending":  mend,
+		"a block":  func(f *File) error { return f.Hold(21, 1) },
+		"the tip":  func(f *File) error { return f.SetTip(21, []byte("other")) },
+		"a lock":   func(f *File) error { return f.SetSpare(3, 0, []byte("other")) },
+		"the debt": (*File).SettleDebt,
+		"volumes":  func(f *File) error { return f.SetVerified(Verified{}) },
+	}
+	for kind, standIn := range standIns {
+		for name, write := range writes {
+			bare, volume := folder{t, t.TempDir()}, used(t, len(life))
+			f, want := standIn(bare), volume.contents()
+			bare.mount(volume)
+			if err := write(f); !errors.Is(err, ErrReturned) {
+				t.Errorf("%s, %s: %v", kind, name, err)
+			}
+			if !reflect.DeepEqual(bare.contents(), want) {
+				t.Errorf("%s, %s: the volume's files have changed", kind, name)
+			}
+		}
+	}
+}
+
+func TestAnOlderWatermarkThatReplacesTheOpenOneIsWrittenOver(t *testing.T) {
+	for changes := range len(life) + 1 {
+		d := used(t, len(life))
+		f := d.open(disk.OS, Mark{})
+		d.mount(used(t, changes))
+		must(t, mend(f))
+		if found := d.open(disk.OS, Mark{}).Mark(); !same(found, f.Mark()) {
+			t.Errorf("over a copy with %d changes, a start finds %+v", changes, found)
+		}
+	}
+}
+
+func TestAWatermarkThatCannotBeReadIsNotWrittenOver(t *testing.T) {
+	d, failing := used(t, len(life)), false
+	f := d.open(disktest.FailReads(disk.OS, func(string, int64, int) error {
+		if failing {
+			return syscall.EIO
+		}
+		return nil
+	}), Mark{})
+	d.mount(used(t, 1))
+	failing = true
+	want := d.contents()["key.mark"]
+	if err := mend(f); !errors.Is(err, syscall.EIO) || !bytes.Equal(d.contents()["key.mark"], want) {
+		t.Errorf("mending says %v, or has changed the file", err)
+	}
+}
