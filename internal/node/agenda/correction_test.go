@@ -63,6 +63,11 @@ func TestOnlyMostOfAQuorumMoveAClock(t *testing.T) {
 		{[]time.Duration{-900, -900, -100, -100}, 0, -100},
 		{[]time.Duration{3, 3, 3, 3}, 3, 0},
 		{[]time.Duration{week, week, week, week}, 0, 0},
+		{[]time.Duration{25 * 3600, 25 * 3600, 25 * 3600, 25 * 3600}, 25 * 3600, 25 * 3600},
+		{[]time.Duration{week, week, week, week}, week, week},
+		{[]time.Duration{week, week, week, week}, week - 60, 0},
+		{[]time.Duration{week, week, week, 0}, week, 0}, // too few to keep up the lead of a ledger that is dated ahead
+		{[]time.Duration{-week, -week, -week, -week}, -week, 0},
 	} {
 		if got := oneOfSeven(now, c.lead*time.Second).CompareClocks(readingsOf(now, c.others...), now); got != c.want*time.Second {
 			t.Errorf("beside clocks that are %d s ahead, after a block that was %d s ahead, the correction is %v", c.others, c.lead, got)
@@ -77,22 +82,31 @@ func TestDealersThatWillNotTellTheTimeCountAgainstACorrection(t *testing.T) {
 	}
 }
 
-// Two of seven dealers are dead, so the slow clocks' votes are needed.
+// A machine with no battery starts in 1970. One of four dealers is dead, so its vote is needed.
+func TestAClockThatIsYearsSlowFollowsTheDealersThatTheLedgerBearsOut(t *testing.T) {
+	s, slow := ledgertest.New(t, 4).State, New(4)
+	now := time.Unix(1000, 0)
+	slow.Saw(&s.Tip, now)
+	behind := time.UnixMilli(int64(s.Tip.TimeMs)).Sub(now).Truncate(time.Second)
+	now = now.Add(time.Hour)
+	slow.CompareClocks(readingsOf(now, behind/time.Second, behind/time.Second), now)
+	right := uint64(now.Add(behind).UnixMilli())
+	if err := slow.CheckDate(s, right, now); err != nil {
+		t.Error(err)
+	}
+	if dated := slow.Proposal(s, now).TimeMs; dated != right {
+		t.Errorf("its block is dated %d ms back", right-dated)
+	}
+}
+
+// Two of seven dealers are dead, and two have restarted with slow clocks on a quiet ledger. The same readings
+// come from two liars and one fast clock, which TestOnlyMostOfAQuorumMoveAClock forbids to move a right one.
 func TestEverySlowClockThatIsNeededIsCorrected(t *testing.T) {
 	knownbug.Fails(t, 600, `dates its block \S+ back`, func(t *testing.T) {
-		const hour = 3600
 		now := time.Unix(1e9, 0)
-		for _, c := range []struct {
-			others []time.Duration
-			lead   time.Duration
-		}{
-			{[]time.Duration{25 * hour, 25 * hour, 25 * hour, 25 * hour}, 25 * hour},
-			{[]time.Duration{100, 100, 100, 0}, 0}, // it has restarted on a quiet ledger
-		} {
-			by := oneOfSeven(now, c.lead*time.Second).CompareClocks(readingsOf(now, c.others...), now)
-			if left := c.others[0]*time.Second - by; left > ClockSlack {
-				t.Errorf("beside clocks that are %d s ahead, a dealer dates its block %v back", c.others, left)
-			}
+		by := oneOfSeven(now, 0).CompareClocks(readingsOf(now, 100, 100, 100, 0), now)
+		if left := 100*time.Second - by; left > ClockSlack {
+			t.Errorf("beside three clocks that are 100 s ahead, a dealer dates its block %v back", left)
 		}
 	})
 }
