@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -75,18 +74,4 @@ func TestARangeNeedsNoQuorumForTheTradesThatAreSealed(t *testing.T) {
 			t.Errorf("%+v has %d trades", r, count)
 		}
 	}
-}
-
-func TestAPeriodEndsOnAnIdleLedgerOfAnEarlierBuild(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 449, `seals no block while it is idle`, func(t *testing.T) {
-		simulate(t, 1, func(t *testing.T, s *narrowSite) {
-			_, b := s.Trade(1, 100)
-			until := time.UnixMilli(int64(b.Header.TimeMs) + 1)
-			time.Sleep(time.Until(until))
-			if _, err := s.member(t, readtest.Settlement).EndAfter(t.Context(), until); err != nil {
-				t.Error(err)
-			}
-		})
-	})
 }

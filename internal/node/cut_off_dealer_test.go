@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -35,17 +34,6 @@ func TestADealerThatIsCutOffIsNotStocked(t *testing.T) {
 			if n.backfill.takeStock(); n.backfill.holes.Load().stocked != links.up {
 				t.Errorf("its links are up: %v, and it is stocked: %v", links.up, !links.up)
 			}
-		}
-	})
-}
-
-// A dealer of e4252846 says that it is stocked even when it is cut off.
-func TestOneEarlierDealerDoesNotShowAStandbyToBeInTouch(t *testing.T) {
-	knownbug.Fails(t, 584, `passes for being in touch`, func(t *testing.T) {
-		l, c := ledgertest.New(t, 4), newContacts()
-		c.heard(l.State.Committee.Seats[0].Key, &remote.StatusReply{Supports: 2, CaughtUp: true, Height: l.State.Tip.Height})
-		if c.confirm(&view{State: l.State}) {
-			t.Error("its word alone passes for being in touch")
 		}
 	})
 }

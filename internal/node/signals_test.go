@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -224,24 +223,4 @@ func TestStatusNeedsAGatewayThatReachesAQuorumWithRoom(t *testing.T) {
 	if report.Err() == nil {
 		t.Error("trades are said to be saved, though the gateway reaches two dealers that take them")
 	}
-}
-
-// Like a gateway of 8315baf beside later nodes, this one has its links, and gets no batch acknowledged.
-func TestStatusSeesAGatewayWhoseBatchesNoDealerTakes(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 585, `trades are said to be saved`, func(t *testing.T) {
-		t.Run("cluster", func(t *testing.T) {
-			c := newCluster(t, 4, 4)
-			c.network = func(_ devnet.Process, n peer.Network) peer.Network {
-				return sieve{n, func(_ peer.Addr, m peer.Method, _ []byte) bool { return m != remote.Deliver }}
-			}
-			o, _ := c.up().observe()
-			_, unsaved := c.author.WithTimeout(time.Second).Submit(c.ctx, c.recipient.Address(), []byte("40 kWh"))
-			report, err := o.Ledger(c.ctx)
-			ok(t, err)
-			if unsaved != nil && report.Err() == nil {
-				t.Errorf("trades are said to be saved, and one ends with %v", unsaved)
-			}
-		})
-	})
 }

@@ -1,6 +1,6 @@
 # 584. A standby that is cut off with a dealer of e4252846 stays ready
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes.
 
@@ -10,4 +10,6 @@
 
 **Attempts.** Two cures failed on paper. To need a threshold of such dealers would have 536 standbys dial them all throughout an upgrade, which takes standbys first. To distrust only the pool's own would mend the tester's case, and no other partition. The bug ends with the upgrade.
 
-**Tests.** `TestOneEarlierDealerDoesNotShowAStandbyToBeInTouch` is expected to fail.
+**How it ended.** A live cluster now rolls only from d4cfc1f8, so every dealer that is cut off says that it is not stocked. No code changed.
+
+**Tests.** `TestADealerThatIsCutOffIsNotStocked`. The test that played a dealer of e4252846 is gone.

@@ -3,7 +3,6 @@ package handover
 import (
 	"testing"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
@@ -150,18 +149,6 @@ func TestLyingOperatorsAddOneEpochEachAndDelayNoEviction(t *testing.T) {
 		m.run(2_000)
 	}
 	m.checkKey()
-}
-
-// A build of version 2 says too_old only for a committee of a later version. Any note that it cannot read is a bad block to it.
-func TestAnEarlierBuildLearnsThatItIsTooOldForAnUrge(t *testing.T) {
-	knownbug.Fails(t, 508, `a committee of version 2 has sealed an urge`, func(t *testing.T) {
-		m := foundedAsShipped(t, 4, escrowVersion, 0)
-		m.resetSeat(m.dealer(0))
-		m.until("an urge", 10_000, func() bool { return m.head().spent != reasons{} })
-		if m.head().sitting.Version == escrowVersion {
-			t.Error("a committee of version 2 has sealed an urge")
-		}
-	})
 }
 
 // The draw makes the lost key the seat's voting key, and the reset brings that key back. A thief may have it too.
