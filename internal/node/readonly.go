@@ -52,8 +52,23 @@ type readOnly struct {
 
 // runReadOnly runs a node on overlays of its disks. It returns errRoomAgain once they have room.
 func runReadOnly(ctx context.Context, c Config, patience time.Duration) error {
-	r := &readOnly{beneath: c, overlay: overlay.New(c.FS, maxOverlay), patience: patience}
-	c.FS, c.KeyFS = r.overlay, overlay.New(c.KeyFS, maxOverlay)
+	err := runOnOverlay(ctx, c, overlay.New(c.FS, maxOverlay), patience)
+	if !store.IndexIsDamaged(err) || ctx.Err() != nil {
+		return err
+	}
+	// The order to rebuild the index has gone with the overlay, so every later start would meet the same damage. The
+	// next run gets a new overlay, because it would take the blocks in the old one for durable.
+	c.Log.Warn("the index is damaged, so this read-only node rebuilds it in memory", "error", err)
+	rebuilt := overlay.New(c.FS, maxOverlay)
+	if err := store.OrderRebuild(rebuilt, c.FS.PathJoin(c.Dir, HistoryDir)); err != nil {
+		return err
+	}
+	return runOnOverlay(ctx, c, rebuilt, patience)
+}
+
+func runOnOverlay(ctx context.Context, c Config, data *overlay.FS, patience time.Duration) error {
+	r := &readOnly{beneath: c, overlay: data, patience: patience}
+	c.FS, c.KeyFS = data, overlay.New(c.KeyFS, maxOverlay)
 	if c.Metrics != nil {
 		// The next run registers the same metrics, so those of this one must end with it.
 		var current atomic.Pointer[prometheus.Registry]
@@ -191,8 +206,7 @@ func (rp *replica) eraseBeneath() {
 		if first := rp.readOnly.sealedIn.Load(); first > erased {
 			erased = first
 			rp.must(rp.sentry.Erase(first), "erasing from the full disk")
-			needed := func(epoch uint64) bool { return epoch >= first }
-			rp.must(store.DestroyKeyShares(c.FS, c.FS.PathJoin(c.Dir, KeySharesDir), needed), "removing old key shares")
+			rp.must(c.destroyKeyShares(first), "removing old key shares")
 		}
 		select {
 		case <-changed:

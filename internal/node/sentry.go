@@ -25,6 +25,7 @@ const (
 func (c *Config) postSentry(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	sentry := custody.NewSentry(c.custody(), c.Seeds)
+	sentry.DestroyKeyShares = c.destroyKeyShares
 	c.sentry = sentry
 	var watching sync.WaitGroup
 	watching.Go(func() { sentry.Run(ctx) })

@@ -21,6 +21,8 @@ Two cures for that were considered later, and neither was built.
 
 A third [was built](../prototypes/erasing-on-the-kept-tip.patch): erase once the closing block is durable beside the key, where a dealer keeps its tip anyway. The test below then passes, but it was not taken. That test stalls only the history's syncs, and a disk that is slow under both folders would gain little. And that copy lacks the block's manifests, and a start may write an older tip over it. So the share would go before anybody is proven able to use the block that replaces it.
 
+It was tried again once [a start erased first](805-a-start-erased-last.md), and its test fails as before, since no node starts in it. A new version of the protocol offers no cure either: the dealer's old keys are needed until f + 1 honest disks hold the closing block, and beside f dead dealers and f liars its own disk is one of those.
+
 One run in five of `make test-stalling-disk` also missed P12, with 6.1 s. That has this bug's shape, and was not traced.
 
 **Tests.** Without the fix, `TestSecretsGoInTimeThoughTheClosingBlockIsSlowToSync` printed `the dealer still has its secrets 5 s after the closing block`. In `TestADealerReturnsWithNeitherItsOldSecretsNorTheClosingBlock` the dealer then loses power, and serves reads as one of only f + 1. The run of `make test-one-machine` was played once with the fix and its limits unchanged, on an overloaded machine, and passed: secrets stayed for at most 4.6 s, and key shares for 11.5 s. Nine erasures in it went by the seal.

@@ -62,6 +62,7 @@ var fileKinds = []fileKind{
 	{name: "index manifest", pattern: "history/index/MANIFEST-*", fate: changing},
 	{name: "index options", pattern: "history/index/OPTIONS-*", fate: changing},
 	{name: "places of the key", pattern: "places", fate: changing},
+	{name: "places of the data folder", pattern: "key.folders", fate: changing},
 	{name: "mark against backups", pattern: "CACHEDIR.TAG", fate: changing},
 	{name: "scrub cursor", pattern: "scrub", fate: changing},
 

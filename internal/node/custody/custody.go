@@ -120,11 +120,14 @@ type Keeper struct {
 	beneath      map[uint64]*offerBeneath // by epoch; empty unless the Keeper is volatile
 	rekeyBeneath *rekeyBeneath            // nil unless it is volatile
 	unsaved      bool                     // keyFile waits for its volume, and so does any rekey in it
+	volumes      *volumes                 // nil unless the files are real
 	alarm        alarm
 	stagger      stagger
 	fanOut       fanOut
 
 	lockedOut  atomic.Bool
+	volumeAway atomic.Bool
+	keyRoom    atomic.Uint64
 	whispers   chan whisper                  // has room for every seat's
 	whispering [quorum.MaxSeats]atomic.Int32 // how many of them are each seat's
 	resets     chan reset
@@ -183,6 +186,9 @@ func open(c Config, s *ledger.State) (*Keeper, error) {
 	k.participant.Found(k.loadFoundingKey(s.Committee))
 	if c.real() {
 		k.watchMounts()
+		if err := k.noteDataFolder(); err != nil {
+			return nil, err
+		}
 	}
 	if c.Volatile {
 		k.rekeyBeneath = pendingIn(key)
@@ -333,6 +339,9 @@ func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	} else {
 		tookReset = k.takeReset(s)
 	}
+	if tookReset {
+		k.adoptKeyFolder()
+	}
 	var out handover.Output
 	k.inMemory(func() { out = k.participant.Step(s.Handover, in) })
 	if err := k.act(host, s, out); err != nil {
@@ -436,6 +445,7 @@ func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.
 
 // mend writes again from memory any file that is damaged or missing.
 func (k *Keeper) mend() error {
+	k.inspectVolumes()
 	mended, err := k.ring.Mend()
 	if err == nil && !k.keysAreAway() && !k.keyFileIsWhole() {
 		k.unsaved = false

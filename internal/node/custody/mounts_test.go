@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -84,5 +85,45 @@ func TestAKeyVolumeThatComesBackIsBroughtUpToDate(t *testing.T) {
 	err = errors.Join(k.mend(), k.act(host, s, handover.Output{Rekey: []byte("note"), RekeyTo: 1}), disk.Verify(disk.OS, keyring.TwinPath(k.Key, 5)))
 	if left := readableIn(disk.OS, k.Dir, k.Key); err != nil || !sent || !k.keyFileIsWhole() || len(left) != 1 {
 		t.Errorf("it has the secrets of %v; the rekey was sent: %v; %v", left, sent, err)
+	}
+}
+
+// The key's volume has died, and the operator has put a reset in the folder that was left.
+func TestAResetInABareMountPointBringsBackTheSecondCopy(t *testing.T) {
+	l, keys := ledgertest.New(t, 4), t.TempDir()
+	id := l.State.Registry.Pools[0][0].Key
+	files := Files{FS: disk.OS, Dir: t.TempDir(), KeyFS: disk.OS, Key: filepath.Join(keys, "key")}
+	note := strings.Join([]string{files.Dir, "", keys, keys}, "\x00")
+	if err := disk.Replace(disk.OS, filepath.Join(files.Dir, MountsName), []byte(note)); err != nil {
+		t.Fatal(err)
+	}
+	start := func() *Keeper {
+		k, err := Open(Config{Genesis: l.Genesis, ID: id, Files: files, Network: bystander{}, Log: slog.New(slog.DiscardHandler)}, l.State)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(k.Close)
+		return k
+	}
+	k, host := start(), recorder{bystander{posted: func() {}}}
+	step := func() {
+		if err := errors.Join(k.step(host, l.State, handover.Input{CaughtUp: true}), k.mend()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if step(); !k.VolumeAway() {
+		t.Fatal("the volume is not missed")
+	}
+	expiresMs := max(uint64(time.Now().UnixMilli()), l.State.Tip.TimeMs) + 3_600_000
+	reset := ratchet.Reset(l.State.Ledger, id, 1, expiresMs, l.Operator, rand.Reader)
+	if err := keyring.SaveKeyFile(disk.OS, files.Key+keyring.ResetSuffix, reset.Marshal()); err != nil {
+		t.Fatal(err)
+	}
+	for _, when := range []string{"after the reset", "after a restart"} {
+		step()
+		if k.VolumeAway() || k.ring.Away(keyring.KeySide) {
+			t.Errorf("%s, no twin may lie beside the key", when)
+		}
+		k = start()
 	}
 }

@@ -30,6 +30,9 @@ const (
 // A Sentry erases the secrets of epochs whose closing blocks the node is far from having: while it opens its
 // history, waits for an archive or a snapshot, or replays. It needs only the files of secrets and the network.
 type Sentry struct {
+	// DestroyKeyShares, if set, follows each erasure that is made while no Keeper runs. Set it before any call.
+	DestroyKeyShares func(sitting uint64) error
+
 	c      Config // has the real file systems
 	seeds  []string
 	ward   atomic.Pointer[Ward]
@@ -180,12 +183,16 @@ func (s *Sentry) Erase(sitting uint64) error {
 	}
 	var err error
 	if k != nil {
-		if err = k.ring.Retire(sitting); !k.Volatile {
-			return err
-		}
+		err = k.ring.Retire(sitting)
 	}
-	beneath := newKeeper(s.c)
-	return errors.Join(err, beneath.ring.Retire(sitting), wiping(beneath.destroyFoundingKey))
+	if k == nil || k.Volatile {
+		beneath := newKeeper(s.c)
+		err = errors.Join(err, beneath.ring.Retire(sitting), wiping(beneath.destroyFoundingKey))
+	}
+	if !s.runs && s.DestroyKeyShares != nil {
+		err = errors.Join(err, s.DestroyKeyShares(sitting))
+	}
+	return err
 }
 
 // drop erases from the real disks what a volatile Keeper found there for an attempt.

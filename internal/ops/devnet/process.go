@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -87,6 +88,8 @@ func (c *Cluster) start(p Process) error {
 		role = "gateway"
 	} else if p.IsOffice() {
 		role = "office"
+	} else if err := allowUnerasable(c.ConfigPath(p), disk.KeepsOldBytes); err != nil {
+		return err
 	}
 	cmd := exec.Command(c.Command[0], slices.Concat(c.Command[1:], []string{role, "--config", c.ConfigPath(p)})...)
 	cmd.Env = append(c.tuning(p), os.Environ()...) // the caller's own settings win

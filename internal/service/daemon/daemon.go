@@ -76,13 +76,16 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	go p.watchListing(watching, listing)
 	go outliveHangups(watching, o.reload, p.log)
 	ready := func(ctx context.Context) error { return p.nodeReady(ctx, listing) }
-	return p.run(ctx, ready, func() error {
-		if err := c.FollowArchives(p.log); err != nil {
+	preflight := func() error {
+		if err := c.CheckErasure(disk.KeepsOldBytes, p.log); err != nil {
 			return err
 		}
+		return c.FollowArchives(p.log)
+	}
+	return p.run(ctx, ready, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
-			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set,
+			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set, Preflight: preflight,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second, KeyMayDelete: c.ArchiveKeyMayDelete},
 			FullReplay: c.FullReplay,

@@ -46,6 +46,11 @@ type Node struct {
 	ScrubMBPerSecond  uint16 `toml:"scrub_mb_per_second,omitempty" comment:"The most that the scrub reads from the disk. The default is 50, which checks 130 TB in 30 days. Optional."`
 	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The time from the start of one pass of the scrub to the next. The default is a week. Optional."`
 
+	// AllowUnerasableSecrets lets a node run where nothing can be erased. It gains only the use of such a file system.
+	// It is off because old shares then stay on the device, against P12. Set it for trials, or if the device is encrypted
+	// and will never leave your hands. See journal/unerasable-file-systems.md.
+	AllowUnerasableSecrets bool `toml:"allow_unerasable_secrets,omitempty" comment:"Run although dir or key is on a file system that does not overwrite in place, such as btrfs or zfs. Old shares of the vault key then stay on the device. Optional."`
+
 	Archive
 }
 

@@ -299,14 +299,25 @@ func Blank(fsys FS, path string) error {
 	return notErased(errors.Join(overwrite(f), f.Close()))
 }
 
+// Erase durably overwrites a file, if it exists, and leaves its name.
+func Erase(fsys FS, path string) error {
+	f, err := openExisting(fsys, path)
+	if f == nil {
+		return err
+	}
+	return erase(f)
+}
+
+func erase(f File) error { return notErased(errors.Join(overwrite(f), f.Sync(), f.Close())) }
+
 // Shred overwrites a file and durably removes it, if it exists.
 func Shred(fsys FS, path string) error {
 	f, err := openExisting(fsys, path)
 	if f == nil {
 		return err
 	}
-	if err := errors.Join(overwrite(f), f.Sync(), f.Close()); err != nil {
-		return notErased(err)
+	if err := erase(f); err != nil {
+		return err
 	}
 	if err := fsys.Remove(path); err != nil {
 		return err

@@ -46,6 +46,37 @@ func EraseTwinsBeside(former string, now Place, ledger digest.Hash, id sign.Publ
 	return waiting, err
 }
 
+// EraseIn overwrites a node's secrets in a folder that was once its data folder, if their epochs are before sitting.
+// It leaves later ones, since that folder may be the true one and the present one a mistake. It removes no
+// file, since a copy of the node may be at work there, and it leaves alone a folder that has another node's secrets.
+func EraseIn(former string, now Place, ledger digest.Hash, id sign.PublicKey, sitting uint64) (erased bool, err error) {
+	fsys := now.FS
+	names, err := fsys.List(former)
+	if errors.Is(err, fs.ErrNotExist) || sameFile(former, now.Dir) {
+		return false, nil
+	}
+	var old []string
+	for _, name := range names {
+		epoch, ours := EpochOf(name)
+		path := fsys.PathJoin(former, name)
+		switch {
+		case !ours || !strings.HasPrefix(name, Prefix):
+		case isAnothers(fsys, path, ledger, id):
+			return false, nil
+		case epoch < sitting:
+			old = append(old, path)
+		}
+	}
+	for _, path := range old {
+		if state := disk.Verify(fsys, path); errors.Is(state, disk.ErrBlank) || errors.Is(state, fs.ErrNotExist) {
+			continue
+		}
+		failure := disk.Erase(fsys, path)
+		erased, err = erased || failure == nil, errors.Join(err, failure)
+	}
+	return erased, err
+}
+
 // sameName reports whether two paths are one name in one folder, as through a link or a second mount.
 func sameName(a, b string) bool {
 	return filepath.Base(a) == filepath.Base(b) && sameFile(filepath.Dir(a), filepath.Dir(b))

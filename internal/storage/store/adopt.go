@@ -64,7 +64,7 @@ func (s *Store) undoAdoption(fsys disk.FS) error {
 	if found, err := exists(fsys, s.dir, adoptingFile); !found || err != nil || s.limits.adopting {
 		return err
 	}
-	if err := markFile(fsys, s.dir, condemned("index")); err != nil {
+	if err := OrderRebuild(fsys, s.dir); err != nil {
 		return err
 	}
 	if err := removeFiles(fsys, s.dir, slices.Concat(BaseFiles[:], volume.CatalogueFiles[:], []string{owingFile})...); err != nil {

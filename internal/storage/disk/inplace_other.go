@@ -1,0 +1,5 @@
+//go:build !linux && !darwin && !freebsd
+
+package disk
+
+func keepsOldBytes(string) string { return "" }
