@@ -18,7 +18,7 @@ import (
 const EscrowVersion = committee.FirstVersion + 1
 
 // maxRisingHandovers bounds the handovers that Raise calls for one version. A winner whose offer is late puts a rise off by one.
-const maxRisingHandovers = 5
+const maxRisingHandovers = 8
 
 // Raise has the authority bring the ledger to a version of the protocol, by way of EscrowVersion, as far as the
 // running processes allow. It announces each step before it takes it, and returns the version reached, or 0 if that is unknown.
@@ -109,7 +109,13 @@ func (c *Cluster) rise(ctx context.Context, next uint32) error {
 		case handovers == maxRisingHandovers:
 			return fmt.Errorf("%d handovers have not brought version %d, since some winner offered no keys; `sealed status` shows which nodes are not ready", handovers, next)
 		}
-		if err := c.Handover(ctx); err != nil {
+		if next > EscrowVersion { // a node that is still catching up would offer no keys
+			err = c.WaitReady(ctx, c.Processes...)
+		}
+		if err == nil {
+			err = c.Handover(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
