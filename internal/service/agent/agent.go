@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -77,7 +76,7 @@ func (a *Agent) openFiles(dir string) error {
 	if err != nil {
 		return err
 	}
-	a.outbox, err = a.member.Outbox(filepath.Join(a.options.Profile, member.OutboxFolder))
+	a.outbox, err = a.member.Outbox(filepath.Join(a.options.Profile, "outbox"))
 	if err != nil {
 		return err
 	}
