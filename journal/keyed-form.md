@@ -44,17 +44,17 @@ It would then call an honest gateway's receipt `bad_receipt`, where it has promi
 
 ### Sizes that two builds must agree on
 
-The first commit raised every size to the keyed form's, on the guess that a larger bound is always safe. That was wrong in three places, all found by reading before any test met them.
+The first commit raised every size to the keyed form's, on the guess that a larger bound is always safe. That was wrong in two places, and safe in a third only by its slack. All three were found by reading.
 
 - A gateway leaves out a block's manifests if they exceed the client's limit, and the client refuses the block if by its own count they did not. A gateway that counted 117 bytes would have been a liar to an old client that counted 101.
 - A node that pulls blocks tells whether a reply was full by weighing it as the server did.
-- A dealer fills an answer up to a bound that the gateway enforces.
+- A dealer fills an answer up to a bound that the gateway enforces. That is the one with slack.
 
 All three now go by the actual form.
 
 ## What it costs
 
-These are trades of 2 KB at 64 seats, on one core of a shared EPYC with AVX-512, while other work kept the machine's load near 40. The two builds ran in turn, five times each.
+These are trades of 2 KB at 64 seats, on one core of a shared EPYC with AVX-512, while other work kept the machine's load between 40 and 65. The two builds ran in turn, five times each.
 Each figure is the median, with the range in brackets.
 
 | Who | Work | First form, µs | Keyed form, µs |
@@ -85,6 +85,9 @@ By part:
 - **The roster's number** costs 8 bytes in a split, 12 in a batch's header, and no work that could be measured.
 - **The wraps and the author's tag** are nearly all of the readers' extra work: three multiplications of a variable point, and two of the generator beside that for K. The prototype's estimate for all of it was 25 µs on a quieter core, and it came to 46.
   At 20,000 a second, settlement by key shares needs 2.7 cores where it needed 1.7. Nothing was tuned. Both r and u multiply each read key, so a table for a busy member's key is the first thing to try.
+
+A new controller now proves the tip before its first save, also of a trade by address, since a split must name a roster. That took its download from 55.9 KB to 64.3 KB, over the target of 64, and `TestNewcomersPayTheSameAtAnyAge` failed.
+The proof carried its block's whole seal, which has 64 signatures in that test. It now carries a quorum's, as a receipt does, and the download is 63.0 KB.
 
 ## What was tried against it
 

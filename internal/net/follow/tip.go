@@ -125,7 +125,9 @@ func proveTipOnce(ctx context.Context, network peer.Network, v *ledger.Verifier,
 	if !p.proven() {
 		return nil, code.Unconfirmed.Errorf("at most %d dealers say where the ledger ends, and it takes %d to rule out a later block", p.waiting+len(p.claims), p.sitting.Size().Quorum())
 	}
-	return &attest.TipProof{Tip: *p.highest, Epoch: p.sitting.Epoch, Claims: p.claims}, nil
+	tip := *p.highest
+	tip.Seal = tip.Seal.Shortest(p.sitting.Size()) // every controller downloads one before its first save
+	return &attest.TipProof{Tip: tip, Epoch: p.sitting.Epoch, Claims: p.claims}, nil
 }
 
 // standbys returns the nodes of genesis that are not dealers of c, or nil if there are none.
