@@ -136,6 +136,16 @@ groups:
         keep_firing_for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} takes no trades, because its disk is nearly full.", runbook: Full disk}
+      - alert: SealedKeyDiskNearlyFull
+        expr: sealed_node_key_disk_free_bytes < 16e6
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The key's volume at {{ $labels.instance }} is nearly full.", runbook: Full disk}
+      - alert: SealedVolumeAway
+        expr: sealed_node_volume_away == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A volume of {{ $labels.instance }} is not mounted, so it keeps one copy of its share.", runbook: Late volume or wrong folder}
       - alert: SealedSparesLost
         expr: increase(sealed_node_spare_dropped_bytes_total[15m]) > 0 or increase(sealed_node_spare_failures_total[15m]) > 0
         labels: {severity: ticket}

@@ -474,3 +474,16 @@ tests:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{alertname="SealedNodesOverdue",job="sealed"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_volume_away{instance="unmounted"}', values: 1x10}
+      - {series: 'sealed_node_volume_away{instance="late"}', values: 1 1 0x8}
+      - {series: 'sealed_node_key_disk_free_bytes{instance="full"}', values: 4096x10}
+      - {series: 'sealed_node_key_disk_free_bytes{instance="roomy"}', values: 64000000x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SealedVolumeAway",instance="unmounted"}', value: 1}
+          - {labels: '{alertname="SealedKeyDiskNearlyFull",instance="full"}', value: 1}
