@@ -4,7 +4,7 @@
 // # Running
 //
 // A run exits with 1 on a violation, an unmet expect or a fault that did not take effect. --json prints the whole
-// report. --scale multiplies rates and nothing else. --safety-only waives p99_ms and settlement_lag_ms, and lets
+// report. --scale multiplies rates and nothing else. --safety-only waives the limits on waits, and lets
 // twins and a spoiler tell no lie if a fellow victim did, since on a crowded machine they may be too slow to get
 // their turn. Every other liar must lie. Violations, saved_fraction and all other faults count as before. To look
 // inside a run, --dir D --keep leaves the cluster's folder with its logs, and --profiles D takes a CPU profile of
@@ -20,6 +20,11 @@
 // fetch across the network. How many dealers a host has then depends on the draw. With --whole-pools and 16, 32 or
 // 64 hosts, a pool shares a machine and each host always has the same number of dealers, which suits faults that
 // strike whole machines.
+//
+// For a workload with sites or hearing, give layout that workload. Its sites are labels, and need not be machines: the
+// lab adds their distances wherever the processes run. Offices run on the gateways' machines. Give every step the
+// same --controllers, if any. To age the index, give --aged-ids to each machine's first start. The check reads the
+// tables of the offices on its own machine, and asks the others only for statements and inboxes.
 //
 // With --real-clients, give every part that flag and a later start, since warming takes 10 to 30 ms of CPU a
 // client. Part 0 follows settlement too. To give that a machine of its own, run part 0 with --no-settle, and one

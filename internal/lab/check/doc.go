@@ -25,6 +25,17 @@
 // on the ledger, and any other stranger's trade is still a violation. That tool must trade as members of its own: a
 // part that follows settlement takes the trades of the lab's members for the load's, and stops early.
 //
+// # Deals and offices
+//
+// With hearing, hearing.go holds every item that a member heard against what was sent. A trade is missed if a party's
+// cursor has passed it, or if that party had a whole answer to a question that it asked after the trade's receipt. A
+// deal is wrongly live if its cancellation was in the same answer, or had its receipt before the question.
+//
+// After the run, offices.go asks each office that is up for the statement of all members, which must be the sum of the
+// deals that stand. It lists the whole inboxes of 64 members as the office gives them, since the SDK would hide a
+// stranger's entry by refusing it. A member also asks for the statements of others, and must be refused. tables.go then
+// holds every row of the office's database against the history.
+//
 // # Node keys
 //
 // After every run, no honest node that is up may be locked out or overdue (node_keys_current). The lab works out

@@ -17,13 +17,13 @@ const wrongTables = "P46: an office's tables differ from what was saved"
 
 // rowsOfTrades joins what docs/spec/office.md says that the tables have for each position.
 const rowsOfTrades = `
-	SELECT t.position, t.id, t.kind, coalesce(t.author, ''), coalesce(t.counterparty, ''), coalesce(t.deal, x''),
-		coalesce(d.deal, x''), coalesce(d.seller, ''), coalesce(d.buyer, ''), coalesce(d.price, 0), coalesce(d.amount_wh, 0),
-		coalesce(d.start_s, 0), coalesce(d.end_s, 0), coalesce(e.deal, x'')
+	SELECT t.position, hex(t.id), t.kind, coalesce(t.author, ''), coalesce(t.counterparty, ''), hex(t.deal),
+		hex(d.deal), coalesce(d.seller, ''), coalesce(d.buyer, ''), coalesce(d.price, 0), coalesce(d.amount_wh, 0),
+		coalesce(d.start_s, 0), coalesce(d.end_s, 0), hex(e.deal)
 	FROM trades t LEFT JOIN deals d ON d.position = t.position LEFT JOIN endings e ON e.position = t.position
 	WHERE t.position BETWEEN ? AND ? ORDER BY t.position`
 
-// A row is what an office's tables say of one position. IDs are strings of their bytes.
+// A row is what an office's tables say of one position. IDs are in hexadecimal, as SQLite writes them.
 type row struct {
 	id, kind, author, counterparty, deal string
 
@@ -33,17 +33,19 @@ type row struct {
 	ends string // of the table of endings
 }
 
+func sqlHex(id []byte) string { return fmt.Sprintf("%X", id) }
+
 // rowOf returns what the tables must say of a trade.
 func (b *book) rowOf(t *history.Trade) row {
-	r := row{id: string(t.ID[:]), kind: string(energy.KindOther), author: b.names[t.From], counterparty: b.names[t.To]}
+	r := row{id: sqlHex(t.ID[:]), kind: string(energy.KindOther), author: b.names[t.From], counterparty: b.names[t.To]}
 	switch t.Kind {
 	case history.Deal:
 		sale := b.Bodies.Sale(b.Start, t)
-		r.kind, r.deal, r.accepts = string(deal.KindDeal), string(t.Deal[:]), string(t.Deal[:])
+		r.kind, r.deal, r.accepts = string(deal.KindDeal), sqlHex(t.Deal[:]), sqlHex(t.Deal[:])
 		r.seller, r.buyer, r.price, r.amountWh = b.names[sale.Seller], b.names[sale.Buyer], sale.Price, int64(sale.AmountWh)
 		r.start, r.end = sale.Start.Unix(), sale.End.Unix()
 	case history.Cancel:
-		r.kind, r.deal, r.ends = string(deal.KindCancel), string(t.Deal[:]), string(t.Deal[:])
+		r.kind, r.deal, r.ends = string(deal.KindCancel), sqlHex(t.Deal[:]), sqlHex(t.Deal[:])
 	}
 	return r
 }
@@ -72,10 +74,13 @@ func (b *book) tables(ctx context.Context, at Office) error {
 			break
 		}
 		id := b.order.IDs[position-1]
-		if t := b.byID[id]; t != nil && r != b.rowOf(t) {
-			b.Add(wrongTables, "%s has %#v at %d, and not %#v", at.Name, r, position, b.rowOf(t))
-		} else if r.id != string(id[:]) || b.cheats[id] != nil && t == nil && r.accepts+r.ends != "" {
-			b.Add(wrongTables, "%s has %#v at %d, which is %x and no deal of the load", at.Name, r, position, id)
+		switch t := b.byID[id]; {
+		case t != nil && r != b.rowOf(t):
+			b.Add(wrongTables, "%s has %+v at %d, and not %+v", at.Name, r, position, b.rowOf(t))
+		case r.id != sqlHex(id[:]):
+			b.Add(wrongTables, "%s has %s at %d, and not %x", at.Name, r.id, position, id)
+		case t == nil && b.cheats[id] != nil && r.accepts+r.ends != "":
+			b.Add(wrongTables, "%s has %+v at %d, where a cheater saved random bytes", at.Name, r, position)
 		}
 		if r.accepts != "" {
 			deals++
