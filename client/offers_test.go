@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,8 +16,8 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/service/agent"
 )
 
 func proposal(start string, expires time.Time) []byte {
@@ -142,17 +143,18 @@ func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
 	}
 }
 
-func TestAnAgentSignsOneOfferWithNoTimeAtAllAfterALostDisk(t *testing.T) {
+func TestAnAgentSignsNoNewOfferWithNoTimeAtAll(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 760, `a second offer`, func(t *testing.T) {
-		g := newGrid(t)
-		var offers [2]deal.Offer
-		for i := range offers {
-			time.Sleep(time.Second)
-			g.serveAgent(g.install(1))("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i])
-		}
-		if offers[0].Deal != offers[1].Deal {
-			t.Error("the repeat got a second offer")
-		}
-	})
+	g := newGrid(t)
+	call, request := g.serveAgent(g.install(1)), proposal("2030-01-01T00:00:00Z", time.Time{})
+	var problem agent.Problem
+	if status := call("POST /v1/offers", "k", request, &problem); status != 400 || !strings.Contains(problem.Message, "an expiry, or a dated key") {
+		t.Errorf("the offer gets %d and %v", status, &problem)
+	}
+	// An offer whose file exists, as one that an earlier build has signed, is still given.
+	var first, again deal.Offer
+	call("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Now().Add(time.Hour)), &first)
+	if status := call("POST /v1/offers", "k", request, &again); status != 200 || again.Deal != first.Deal {
+		t.Errorf("the repeat gets %d", status)
+	}
 }

@@ -100,7 +100,7 @@ func (o *Outbox) erase(ctx context.Context, e *entry) {
 	go func() {
 		defer close(done)
 		defer cancel()
-		_, _ = queue.Do(erasing, o.log, func(tx *queue.Tx) (any, error) { return nil, tx.Erase(e.record) }) // or else Flush does
+		_ = o.log.Erase(erasing, e.record) // or else Flush does
 	}()
 	select {
 	case <-done:

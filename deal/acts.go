@@ -25,7 +25,7 @@ func Propose(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err 
 		rand.Read(terms.Nonce[:])
 	}
 	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
-	terms.Expires, err = Expiry(ctx, m, terms.Expires)
+	terms.Expires, err = expiry(ctx, m, terms.Expires)
 	if err != nil {
 		return nil, err
 	}
@@ -47,14 +47,19 @@ func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms)
 		return nil, err
 	}
 	if terms.Expires.IsZero() {
-		return nil, client.ErrMalformed.Errorf("the key %q has no time, so a repeat would get another expiry and be another deal; give an expiry, or a dated key", key)
+		return nil, client.ErrMalformed.Errorf("the key %q has no time, so a repeat would get another expiry and be another deal; "+
+			"give the offer an expiry, or a dated key such as %q", key, m.NewKey())
 	}
 	name, err := m.Name(ctx)
 	if err != nil {
 		return nil, err
 	}
 	terms.Nonce = nonceOf(m.Ledger().ID(), name, key)
-	return Propose(ctx, m, terms)
+	offer, err := Propose(ctx, m, terms)
+	if errors.Is(err, ErrExpiredOffer) {
+		err = fmt.Errorf("%w, unless this one was made before and has been accepted, which the inbox shows", err)
+	}
+	return offer, err
 }
 
 // nonceOf takes no secret, which would change with the maker's keys. A counterparty can test guesses of the key by it, and gains nothing by that.
@@ -75,16 +80,16 @@ func ExpiryUnder(m *client.Member, key string, given time.Time) (time.Time, erro
 
 // ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is as for Propose.
 func ProposeCancel(ctx context.Context, m *client.Member, terms *Terms, expires time.Time) (*Offer, error) {
-	expires, err := Expiry(ctx, m, expires)
+	expires, err := expiry(ctx, m, expires)
 	if err != nil {
 		return nil, err
 	}
 	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: expires})
 }
 
-// Expiry returns that of a new offer, which is DefaultValidity from now if none is given, and refuses one that has passed.
+// expiry returns that of a new offer, which is DefaultValidity from now if none is given, and refuses one that has passed.
 // It counts by the ledger's time, which will judge it.
-func Expiry(ctx context.Context, m *client.Member, given time.Time) (time.Time, error) {
+func expiry(ctx context.Context, m *client.Member, given time.Time) (time.Time, error) {
 	given = given.Truncate(time.Second).UTC()
 	now, corrected := m.Clock()
 	if now.Before(given) {

@@ -64,6 +64,7 @@ It keeps its schedule ([agent.md](agent.md)) and has no files for requests. Its 
 - The first scan let a later record replace an earlier one as soon as its key could be read. The simulated disk's first seed cut the power during a replacement, left the new key sound and the body torn, and the scan erased the acknowledged order. It now checks the body first.
 - An order whose counterparty had replaced its keys kept the mended order from its key, though it could never be sent. An old test showed that. Such an entry is now refused first.
 - A body that varies from call to call was saved, and its caller was then told `replayed` about its own trade. An old test showed that too.
+- An erasure that had waited for the lock finished after its call had returned, and made a deleted folder's file again. A test's clean-up failed once in 20 runs for that. An erasure now makes no file.
 
 ## Limits
 

@@ -215,7 +215,7 @@ func queueThroughAnOutage(t *testing.T, c *devnet.Cluster) {
 func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 	t.Parallel()
 	c := layOut(t, devnet.Options{Dealers: 4})
-	p, taker := start(t, c.ProfileDir("m0")), start(t, c.ProfileDir("m1"))
+	p, taker, auction := start(t, c.ProfileDir("m0")), start(t, c.ProfileDir("m1")), client.NewKey()
 	for _, token := range []string{"", p.token[1:], taker.token} {
 		stranger := *p
 		stranger.token = token
@@ -236,13 +236,13 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 		{"POST /v1/trades?to=m1", "sealed/accept/1", "x", "Idempotency-Key"},
 		{"GET /v1/trades/17", "", "", "id"},
 		{"GET /v1/inbox?since=yesterday", "", "", "since"},
-		{"POST /v1/offers", "k", "{", "EOF"},
-		{"POST /v1/offers", "k", terms("m1", `, "amount_wh": 8`), "duplicate"},
-		{"POST /v1/offers", "k", terms("m1", `, "Note": "x"`), "Note"},
-		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), "7,", "7.5,", 1), "amount_wh"},
-		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), " 0,", " null,", 1), "price"},
-		{"POST /v1/offers", "k", strings.Replace(terms("m1", ""), `"price_millionths_per_kwh": 0,`, "", 1), "price"},
-		{"POST /v1/offers", "k", terms("m0", ""), "seller is the buyer"},
+		{"POST /v1/offers", auction, "{", "EOF"},
+		{"POST /v1/offers", auction, terms("m1", `, "amount_wh": 8`), "duplicate"},
+		{"POST /v1/offers", auction, terms("m1", `, "Note": "x"`), "Note"},
+		{"POST /v1/offers", auction, strings.Replace(terms("m1", ""), "7,", "7.5,", 1), "amount_wh"},
+		{"POST /v1/offers", auction, strings.Replace(terms("m1", ""), " 0,", " null,", 1), "price"},
+		{"POST /v1/offers", auction, strings.Replace(terms("m1", ""), `"price_millionths_per_kwh": 0,`, "", 1), "price"},
+		{"POST /v1/offers", auction, terms("m0", ""), "seller is the buyer"},
 	} {
 		if problem := p.refuses(400, "malformed", bad.request, bad.key, bad.body); !strings.Contains(problem.Message, bad.says) {
 			t.Errorf("%s: %q does not say %q", bad.request, problem.Message, bad.says)
@@ -252,15 +252,15 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 	p.refuses(404, "not_found", "PUT /v1/trades", "", "")
 	p.refuses(404, "not_found", "DELETE /v1/outbox/..%2Flock", "", "")
 	p.refuses(500, "bad_config", "GET /v1/inbox", "", "")
-	p.refuses(422, "expired_offer", "POST /v1/offers", "k", terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
+	p.refuses(422, "expired_offer", "POST /v1/offers", auction, terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
 
-	offer := p.call(200, "POST /v1/offers", "auction", terms("m1", ""))
+	offer := p.call(200, "POST /v1/offers", auction, terms("m1", ""))
 	p.kill()
 	p = start(t, p.profile)
-	if again := p.call(200, "POST /v1/offers", "auction", "\ufeff"+terms("m1", "")+"\r\n"); again != offer {
+	if again := p.call(200, "POST /v1/offers", auction, "\ufeff"+terms("m1", "")+"\r\n"); again != offer {
 		t.Errorf("one key gave two offers:\n%s\n%s", offer, again)
 	}
-	p.refuses(422, "replayed", "POST /v1/offers", "auction", terms("m2", ""))
+	p.refuses(422, "replayed", "POST /v1/offers", auction, terms("m2", ""))
 	p.refuses(422, "foreign_offer", "POST /v1/deals?wait=0", "", offer)
 	taker.refuses(422, "bad_offer", "POST /v1/deals?wait=0", "", strings.Replace(offer, `"amount_wh":7`, `"amount_wh":8`, 1))
 	if entries := append(p.outbox(), taker.outbox()...); len(entries) > 0 {

@@ -31,7 +31,7 @@ type Proposal struct {
 	Price    *int64    `json:"price_millionths_per_kwh" nullable:"false" doc:"Below zero the seller pays."`
 	Start    time.Time `json:"start" doc:"Of delivery. All times are in whole seconds."`
 	End      time.Time `json:"end"`
-	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key, or else from now."`
+	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key. With any other key it is required."`
 	Note     string    `json:"note,omitempty"`
 }
 
@@ -57,36 +57,28 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
 		terms: func() (deal.Terms, error) { return terms, nil },
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			expires, err := a.expiry(ctx, in.Key, p.Expires)
-			if err != nil {
-				return nil, err
-			}
-			terms.Expires = expires
 			return deal.ProposeOnce(ctx, a.member, in.Key, terms)
 		},
 	})
 	return &reply[*deal.Offer]{offer}, err
 }
 
-// expiry returns that of a new offer. Only for a key with no time does a repeat depend on the offer's file for it.
-func (a *Agent) expiry(ctx context.Context, key string, given time.Time) (time.Time, error) {
-	if key != "" {
-		bare, err := client.BareKey(key)
-		if err != nil {
-			return time.Time{}, err
-		}
-		given, err = deal.ExpiryUnder(a.member, bare, given)
-		if err != nil {
-			return time.Time{}, err
-		}
+// cancelBy returns the expiry of a new offer to cancel, or zero for the default. A second such offer doubles nothing, so any key will do.
+func (a *Agent) cancelBy(key string, given time.Time) (time.Time, error) {
+	if key == "" {
+		return given, nil
 	}
-	return deal.Expiry(ctx, a.member, given)
+	bare, err := client.BareKey(key)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return deal.ExpiryUnder(a.member, bare, given)
 }
 
 type cancelInput struct {
 	Key string `header:"Idempotency-Key" doc:"A repeat under this key gets the first offer."`
 	TradePath
-	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is as for an offer of a deal."`
+	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is 15 minutes after the time of a dated key, or else from now."`
 	Body    *struct {
 		_       struct{}  `nullable:"true"`
 		Expires time.Time `json:"expires,omitzero" doc:"In place of the parameter."`
@@ -110,7 +102,7 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 			return *terms, nil
 		},
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			expires, err := a.expiry(ctx, in.Key, in.Expires)
+			expires, err := a.cancelBy(in.Key, in.Expires)
 			if err != nil {
 				return nil, err
 			}

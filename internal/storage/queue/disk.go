@@ -16,9 +16,9 @@ import (
 
 // A Disk holds the file of one queue. Tests give a simulated one, whose power they can cut.
 type Disk interface {
-	// Lock opens the file, which it makes if there is none, and keeps every other handle out until unlock is called.
-	// It returns the context's error if that ends first. The file stays open after unlock.
-	Lock(ctx context.Context) (_ File, unlock func(), _ error)
+	// Lock opens the file, and keeps every other handle out until unlock is called. The file stays open after that. If there is
+	// none it makes one, or without create fails with fs.ErrNotExist. It returns the context's error if that ends first.
+	Lock(ctx context.Context, create bool) (_ File, unlock func(), _ error)
 	// Replace syncs what fill writes, and then gives it the name of the locked file, which it may close. The new file is not locked.
 	Replace(locked File, fill func(io.Writer) error) error
 	// SyncDir makes the file's name durable.
@@ -71,8 +71,8 @@ func (d Folder) Make() error {
 }
 
 // Lock implements Disk.
-func (d Folder) Lock(ctx context.Context) (File, func(), error) {
-	if err := d.ensureFile(); err != nil {
+func (d Folder) Lock(ctx context.Context, create bool) (File, func(), error) {
+	if err := d.checkFile(create); err != nil {
 		return nil, nil, err
 	}
 	unlock, err := plain.Lock(ctx, d.path())
@@ -92,12 +92,12 @@ func (d Folder) Lock(ctx context.Context) (File, func(), error) {
 	return file, unlock, nil
 }
 
-// ensureFile also makes the folder again, since that may be deleted at any time.
-func (d Folder) ensureFile() error {
+// checkFile makes the file if it may, and the folder too, since that can be deleted at any time.
+func (d Folder) checkFile(mayCreate bool) error {
 	info, err := os.Lstat(d.path())
 	if err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", d.path())
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if !errors.Is(err, fs.ErrNotExist) || !mayCreate {
 		return err
 	}
 	if _, err := os.Stat(string(d)); err != nil {

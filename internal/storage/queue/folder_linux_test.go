@@ -89,6 +89,16 @@ func TestAHandleFollowsAFileThatIsDeletedOrRestored(t *testing.T) {
 	}
 }
 
+func TestALateErasureDoesNotMakeADeletedFolderAgain(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "outbox")
+	l := queue.New(queue.Folder(dir))
+	r, err := queue.Do(t.Context(), l, func(tx *queue.Tx) (queue.Record, error) { return tx.Put("a", nil, nil) })
+	must(t, err, os.RemoveAll(dir), l.Erase(t.Context(), r))
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder is there")
+	}
+}
+
 func TestAnIdleQueueHoldsNoDescriptor(t *testing.T) {
 	dir := t.TempDir()
 	must(t, put(t.Context(), queue.New(queue.Folder(dir)), "a", "body"))

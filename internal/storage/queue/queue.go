@@ -9,6 +9,7 @@ package queue
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type call struct {
 	ctx  context.Context
 	run  func(*Tx) error
 	done chan error
+	// erases says that the call only erases, and so has nothing to do if there is no file.
+	erases bool
 
 	err     error
 	durable bool // it is answered only after a sync
@@ -48,10 +51,10 @@ type call struct {
 // Do returns when the context ends, however slow the disk is. The function may then have run, or be running.
 func Do[T any](ctx context.Context, l *Log, run func(*Tx) (T, error)) (T, error) {
 	var result T
-	done := l.start(ctx, func(tx *Tx) (err error) {
+	done := l.start(&call{ctx: ctx, run: func(tx *Tx) (err error) {
 		result, err = run(tx)
 		return err
-	})
+	}})
 	select {
 	case err := <-done:
 		return result, err
@@ -60,8 +63,18 @@ func Do[T any](ctx context.Context, l *Log, run func(*Tx) (T, error)) (T, error)
 	}
 }
 
-func (l *Log) start(ctx context.Context, run func(*Tx) error) <-chan error {
-	c := &call{ctx: ctx, run: run, done: make(chan error, 1)}
+// Erase is Tx.Erase as a call of its own. It may be left to finish in the background, since it never makes a file that has been deleted.
+func (l *Log) Erase(ctx context.Context, r Record) error {
+	select {
+	case err := <-l.start(&call{ctx: ctx, erases: true, run: func(tx *Tx) error { return tx.Erase(r) }}):
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *Log) start(c *call) <-chan error {
+	c.done = make(chan error, 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = append(l.waiting, c)
@@ -74,15 +87,18 @@ func (l *Log) start(ctx context.Context, run func(*Tx) error) <-chan error {
 
 // work serves calls until none waits.
 func (l *Log) work() {
-	for l.wanted() {
+	for wanted, create := l.wanted(); wanted; wanted, create = l.wanted() {
 		ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
-		file, unlock, err := l.disk.Lock(ctx)
+		file, unlock, err := l.disk.Lock(ctx, create)
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) {
 			continue
 		}
-		batch := l.take()
-		if err == nil {
+		nothingToErase := !create && errors.Is(err, fs.ErrNotExist)
+		batch := l.take(nothingToErase)
+		if nothingToErase {
+			err = nil
+		} else if err == nil {
 			l.commit(file, unlock, batch)
 		}
 		for _, c := range batch {
@@ -91,21 +107,28 @@ func (l *Log) work() {
 	}
 }
 
-// wanted reports whether any call waits. If none does, the worker must end.
-func (l *Log) wanted() bool {
+// wanted reports whether any call waits, and whether any needs the file to be made. If none waits, the worker must end.
+func (l *Log) wanted() (wanted, create bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.dropAbandoned()
 	l.working = len(l.waiting) > 0
-	return l.working
+	return l.working, slices.ContainsFunc(l.waiting, needsFile)
 }
 
-func (l *Log) take() []*call {
+func needsFile(c *call) bool { return !c.erases }
+
+// take removes the calls that wait, or only those before the first that needs a file.
+func (l *Log) take(onlyErasures bool) []*call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.dropAbandoned()
-	batch := l.waiting
-	l.waiting = nil
+	end := len(l.waiting)
+	if i := slices.IndexFunc(l.waiting, needsFile); onlyErasures && i >= 0 {
+		end = i
+	}
+	batch := l.waiting[:end]
+	l.waiting = append([]*call(nil), l.waiting[end:]...)
 	return batch
 }
 
@@ -160,7 +183,7 @@ func (l *Log) noteSync(batch []*call, err error) {
 		}
 		doubtful = append(doubtful, c.put...)
 	}
-	erase := &call{ctx: context.Background(), done: make(chan error, 1), run: func(tx *Tx) error {
+	erase := &call{ctx: context.Background(), erases: true, done: make(chan error, 1), run: func(tx *Tx) error {
 		for _, r := range tx.All() {
 			if slices.Contains(doubtful, r.ID) {
 				_ = tx.Erase(r) // nobody was told that it is durable

@@ -203,7 +203,7 @@ func TestACallKeepsItsDeadlineBesideASlowSyncOrAHeldLock(t *testing.T) {
 				return nil
 			})
 			if hindrance == "lock" {
-				_, unlock, _ := disk.Lock(t.Context())
+				_, unlock, _ := disk.Lock(t.Context(), true)
 				time.AfterFunc(time.Minute, unlock)
 			}
 			l := queue.New(disk)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -99,7 +100,7 @@ func (d *Disk) AfterPowerCut(random *rand.Rand) *Disk {
 }
 
 // Lock implements queue.Disk.
-func (d *Disk) Lock(ctx context.Context) (queue.File, func(), error) {
+func (d *Disk) Lock(ctx context.Context, create bool) (queue.File, func(), error) {
 	select {
 	case d.lock <- struct{}{}:
 	case <-ctx.Done():
@@ -107,7 +108,10 @@ func (d *Disk) Lock(ctx context.Context) (queue.File, func(), error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.named == nil {
+	if d.named == nil && !create {
+		<-d.lock
+		return nil, nil, fs.ErrNotExist
+	} else if d.named == nil {
 		d.named = new(inode)
 	}
 	return file{d, d.named}, func() { <-d.lock }, nil
