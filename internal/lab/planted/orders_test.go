@@ -1,11 +1,16 @@
 package planted
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"regexp"
 	"testing"
 )
+
+// -order-bugs shows that TestAKeyHasOneTrade can fail: it catches all 24 bugs. It is off because each takes a build of the SDK's
+// tests, which is 12 minutes of one core in all. Turn it on after a change to the rule or that test. See journal/order-keys.md.
+var runOrderBugs = flag.Bool("order-bugs", false, "run the SDK's random test once for each bug in the rule of order keys")
 
 const (
 	placeFile, ruleFile, cardsFile = "client/place.go", "client/rule.go", "client/cards.go"
@@ -134,21 +139,16 @@ var orderBugs = []orderBug{
 	}},
 }
 
-func TestEveryOrderBugHasItsPlace(t *testing.T) {
-	for _, b := range orderBugs {
-		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
-	}
-}
-
-// TestEveryOrderBugIsCaught runs the SDK's random test once with each bug, until a seed fails.
-func TestEveryOrderBugIsCaught(t *testing.T) {
-	if !*long {
-		t.Skip("run `make test-orders-planted`")
-	}
+// TestPlantedOrderBugs checks that each bug has its place in the source. With -order-bugs, it also runs the SDK's random test with each, until a seed fails.
+func TestPlantedOrderBugs(t *testing.T) {
 	for _, b := range orderBugs {
 		t.Run(b.name, func(t *testing.T) {
+			planted := overlay(t, b.edits)
+			if !*runOrderBugs {
+				return
+			}
 			t.Parallel()
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, b.edits), root+"/client",
+			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", planted, root+"/client",
 				"-run", "^TestAKeyHasOneTrade$", "-order-lives", "600", "-parallel", "4")
 			test.Env = append(os.Environ(), "SEALED_TEST_WAY=frames")
 			out, _ := test.CombinedOutput()
