@@ -77,7 +77,8 @@ func (m *Member) predatesKeys(ctx context.Context, b basis, own Card) (bool, err
 	if earlier := m.cardsBefore(b.roster, own); len(earlier) > 0 {
 		oldest = earlier[0]
 	}
-	start, err := m.startOf(ctx, max(oldest.Since, 1), b.header) // the first roster's cards have a Since of 0
+	never := func(time.Time) bool { return false }
+	start, err := m.startOf(ctx, max(oldest.Since, 1), b.header, never) // the first roster's cards have a Since of 0
 	return err == nil && start.Version < committee.KeyedVersion, err
 }
 
@@ -101,7 +102,8 @@ func (m *Member) cardsBefore(r *Roster, own Card) []Card {
 }
 
 // dateRetirements gives retired cards the times that a key needs. A key with no time needs none.
-// A dated one needs them back to the first card that cannot have saved it, so the older ones are left out.
+// A dated one needs them back to the first card that cannot have saved it, so the older ones are left out. Any
+// block that shows this of that card will do, since its retirement is no later.
 func (m *Member) dateRetirements(ctx context.Context, b basis, cards []Card, key orderKey) ([]retiredCard, error) {
 	retired := make([]retiredCard, len(cards))
 	for i, card := range slices.Backward(cards) {
@@ -109,7 +111,7 @@ func (m *Member) dateRetirements(ctx context.Context, b basis, cards []Card, key
 		if !key.dated {
 			continue
 		}
-		start, err := m.startOf(ctx, card.Until, b.header)
+		start, err := m.startOf(ctx, card.Until, b.header, func(t time.Time) bool { return !retiredCard{card, t}.mayHaveSaved(key) })
 		if err != nil {
 			return nil, err
 		}
@@ -126,20 +128,20 @@ func (m *Member) dateRetirements(ctx context.Context, b basis, cards []Card, key
 func (m *Member) pastLostCards(now time.Time) time.Time {
 	r := m.ledger.Roster()
 	own, _ := r.ByKey(m.Address().Sign)
+	retiredBy := now
 	for _, card := range slices.Backward(r.CardsBefore(own)) {
-		if m.keysOf(card.Sign) != nil {
-			continue
-		}
 		start, known := m.ledger.starts.get(card.Until)
-		if retired := start.Time().Add(time.Second); known && retired.Before(now) { // a key's time has whole seconds
-			return retired.Add(keyLead)
+		if t := start.Time().Add(time.Second); known && t.Before(retiredBy) { // a key's time has whole seconds
+			retiredBy = t
 		}
-		return now.Add(keyLead)
+		if m.keysOf(card.Sign) == nil {
+			return retiredBy.Add(keyLead)
+		}
 	}
 	return time.Time{}
 }
 
-// rosterStarts remembers the first block under some rosters, by their numbers. Those are facts of the ledger, which never change.
+// rosterStarts remembers the first block under some rosters, by their numbers. Those are facts of the ledger, which stay true.
 type rosterStarts struct {
 	searching *semaphore.Weighted // lets one call search for all
 	load      func()              // reads the file, the first time that it is called
@@ -164,29 +166,28 @@ func (r *rosterStarts) get(number uint64) (profiles.RosterStart, bool) {
 	return start.(profiles.RosterStart), true
 }
 
-// startOf describes the first block under a roster or a later one, given some such block. Every copy of a profile
-// must take this very block's time as that of a retirement, or the copies would ask different cards.
-func (m *Member) startOf(ctx context.Context, roster uint64, late *ledger.Header) (profiles.RosterStart, error) {
+// startOf describes the first block under a roster or a later one, given some such block. It may stop at any such block
+// whose time is early enough for the caller. Otherwise it is exact, because copies of a profile must ask the same cards.
+func (m *Member) startOf(ctx context.Context, roster uint64, late *ledger.Header, earlyEnough func(time.Time) bool) (profiles.RosterStart, error) {
 	l := m.ledger
-	if start, ok := l.starts.get(roster); ok {
+	known := func() (profiles.RosterStart, bool) {
+		start, ok := l.starts.get(roster)
+		return start, ok && (start.Exact || earlyEnough(start.Time()))
+	}
+	if start, ok := known(); ok {
 		return start, nil
 	}
 	if l.starts.searching.Acquire(ctx, 1) != nil {
 		return profiles.RosterStart{}, outOfTime(ctx, "before the member's cards were dated")
 	}
 	defer l.starts.searching.Release(1)
-	if start, ok := l.starts.get(roster); ok {
+	if start, ok := known(); ok {
 		return start, nil
 	}
-	first, err := m.firstBlockUnder(ctx, roster, late)
+	start, err := m.searchStart(ctx, roster, late, earlyEnough)
 	if err != nil {
-		return profiles.RosterStart{}, err
+		return start, err
 	}
-	version, err := m.versionOf(ctx, first.Epoch)
-	if err != nil {
-		return profiles.RosterStart{}, err
-	}
-	start := profiles.RosterStart{Roster: roster, TimeMs: first.TimeMs, Version: version}
 	l.starts.known.Store(roster, start)
 	if path := l.options.RosterStarts; path != "" {
 		_ = profiles.AddRosterStart(path, l.ID(), start) // a full disk is no reason to hold up a trade
@@ -194,21 +195,25 @@ func (m *Member) startOf(ctx context.Context, roster uint64, late *ledger.Header
 	return start, nil
 }
 
-// firstBlockUnder returns the header of the first block whose roster has this number or a later one, given some such block.
-// It goes back in steps that double, and then bisects, so that a recent change does not depend on an archive.
-func (m *Member) firstBlockUnder(ctx context.Context, roster uint64, late *ledger.Header) (*ledger.Header, error) {
+// searchStart is startOf with no cache. It goes back in steps that double, and then
+// bisects, so that a new order needs no old block, which may be in an archive that is down.
+func (m *Member) searchStart(ctx context.Context, roster uint64, late *ledger.Header, earlyEnough func(time.Time) bool) (profiles.RosterStart, error) {
 	for early, step := uint64(0), uint64(1); late.Height-early > 1; step = min(2*step, late.Height) {
+		if earlyEnough(blockTime(late)) {
+			return profiles.RosterStart{Roster: roster, TimeMs: late.TimeMs}, nil
+		}
 		h, err := m.headerAt(ctx, late.Height-min(step, (late.Height-early)/2))
 		switch {
 		case err != nil:
-			return nil, err
+			return profiles.RosterStart{}, err
 		case h.Roster.Number >= roster:
 			late = h
 		default:
 			early = h.Height
 		}
 	}
-	return late, nil
+	version, err := m.versionOf(ctx, late.Epoch)
+	return profiles.RosterStart{Roster: roster, TimeMs: late.TimeMs, Version: version, Exact: true}, err
 }
 
 // versionOf returns the version of the protocol in an epoch.

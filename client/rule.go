@@ -55,7 +55,7 @@ func counterpartyOf(b basis, o *Order) (Address, error) {
 // A retiredCard is one that the member had before its present one.
 type retiredCard struct {
 	Card
-	retiredAt time.Time // of the first block that it did not hold in; needed only for a dated key
+	retiredAt time.Time // of the first block that it did not hold in, or of a later one if that shows that it cannot have saved the key
 }
 
 // mayHaveSaved reports whether a card can have saved a dated key. It saved none

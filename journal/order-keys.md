@@ -69,7 +69,7 @@ That column is `go test ./internal/lab/planted -run PlantedOrderBugs -order-bugs
 | The list is not read for those keys | 305 double | 14 |
 | The list may be made before the switch | 504 double | 5 |
 | It is made from slips alone | 156 double | 7 |
-| It leaves out trades that bind nobody | 6 double | VOIDS |
+| It leaves out trades that bind nobody | 6 double | 8 |
 | The roster at hand serves, though no header names it | 1,282 let a wrong key read | 40 |
 | The ledger counts a split of an earlier roster | 1,002 let a wrong key read | 9 |
 
@@ -85,6 +85,7 @@ It has one gateway and four dealers in memory, and no slips. Its calls interleav
 - **A repeat still gets its receipt without a quorum,** if the process is new. The design accepted that as lost. But the trade's own header is a sealed one, and the rule needs no fresh header.
 - **`NewKey` dates a key ahead after a lost card.** By the design alone, a member that had just replaced a lost key could not trade for ten minutes. A key that is ten minutes ahead is ripe at once, and skips that card. Nodes can see that birth, so it marks that member's first orders.
 - **Whether a name is from before version 4 costs nothing** on a ledger that was founded in it, or for a member that has its list. Any other member searches the headers once, and keeps the result in its profile.
+- **The search for a retirement stops early,** at any block which shows that the card can be skipped. The design always found the exact time. That gives the same cards, but a restored profile could then save nothing while the archive of an old block was down.
 - **`Order.Check`** was added for an offer's deadline. `Body` must give the same bytes for a trade that is already saved, so it cannot look at the clock.
 - **A split for a retired key names the last roster in which that key held.** `Splitter.Split` returns no error, and this way the ledger refuses the split, whoever sends it.
 - **A draft with no key may still name an address that is on no roster,** as before. The design allowed that only for a withdrawal. Such a trade binds nobody, and `Submit` says so.
@@ -106,6 +107,7 @@ In version 4 every reader checks both tags, so a trade that binds cannot be hidd
 
 - The first build asked the list of old references for the key, and after the tip asked again whether there was a list. One that was written in between let an old reference through as new. Another model found that by reading. The random test could not, since its upgrade never runs inside a call.
 - A `Body` that varies seemed to be the caller's own affair. But its trade was saved, and then compared with a second result, so the caller was told `replayed` of its own order. An old test caught that. Such a body is now refused before anything is sent.
+- `NewKey` first looked only at a lost card's own time of retirement. Behind a later card that is never learned, so every key was dated ahead for ever, and each save took a proof of the tip. Reading the code again found that.
 - The random test at first missed one planted bug in 600 seeds: a copy with no list that goes on with a key dated after the switch. It needs that copy to come an hour late, which the last phase now does for every old key.
 - At first a fifth of all replaced cards were lost, and a third of all calls ended early as `lost_key`. Now only every third seed loses cards.
 - The test's gateway refused held splits of an old roster itself, so the ledger's own check would never have been tried. It now deals them as a liar would.

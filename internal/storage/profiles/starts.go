@@ -24,7 +24,10 @@ const (
 type RosterStart struct {
 	Roster  uint64
 	TimeMs  uint64
-	Version uint32 // of the protocol in the block's epoch
+	Version uint32 // of the protocol in the block's epoch, if it is Exact
+
+	// Exact is false if the search stopped early, at some block under the roster. The first one is then no later.
+	Exact bool
 }
 
 // Time returns the time of the block.
@@ -35,6 +38,7 @@ func (s *RosterStart) Code(c *wire.Codec) {
 	c.U64(&s.Roster)
 	c.U64(&s.TimeMs)
 	c.U32(&s.Version)
+	c.Bool(&s.Exact)
 }
 
 // rosterStarts is the content of the file, which a CRC-32 of it follows.

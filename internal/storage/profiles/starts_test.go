@@ -17,7 +17,7 @@ import (
 // A wrong time of retirement could double an order, so no change of the file may go unseen.
 func TestRosterStartsAreReadWholeOrNotAtAll(t *testing.T) {
 	path, ledger := filepath.Join(t.TempDir(), "starts"), digest.Hash{1}
-	want := []profiles.RosterStart{{Roster: 2, TimeMs: 1e12, Version: 3}, {Roster: 7, TimeMs: 2e12, Version: 4}}
+	want := []profiles.RosterStart{{Roster: 2, TimeMs: 1e12, Version: 3, Exact: true}, {Roster: 7, TimeMs: 2e12, Version: 4}}
 	for _, start := range slices.Concat(want, want) {
 		if err := profiles.AddRosterStart(path, ledger, start); err != nil {
 			t.Fatal(err)
