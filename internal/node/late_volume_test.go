@@ -21,7 +21,6 @@ import (
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/keyring"
-	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
 
@@ -64,7 +63,8 @@ func TestAStartOnTheWrongFolderCostsOnlyTimeAndLeavesNoShare(t *testing.T) {
 	}
 	for _, r := range strays {
 		c.until(r.Process, "began a record in the wrong folder", func(*remote.StatusReply) bool {
-			return hasShare(r) && signing.SignedHeight(disk.OS, filepath.Join(typo(r.Process), node.EngineDir)) > 0
+			_, err := os.Stat(filepath.Join(typo(r.Process), node.EngineDir, fmt.Sprint("record-", r.epoch)))
+			return err == nil && hasShare(r)
 		})
 	}
 	for _, stop := range stops {

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/storage/disk"
 )
@@ -59,6 +61,12 @@ func TestAReadOnlyNodeRebuildsADamagedIndex(t *testing.T) {
 	stop = c.runAlone(victim, func(settings *node.Config) {
 		small(settings)
 		settings.FS = fullDisk{disk.OS}
+	})
+	asked := c.Remote(victim)
+	asked.Network = c.impersonate(c.gateways()[0], peer.Options{})
+	c.until(victim, "found the trade", func(*remote.StatusReply) bool {
+		_, err := asked.Lookup(c.ctx, c.saved[0].ID)
+		return err == nil
 	})
 	c.start(c.gateways()...)
 	c.readAll(client.AnyRoad)
