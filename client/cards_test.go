@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +36,10 @@ func TestANewOrderNeedsNoBlockFromTheTimeOfARetirement(t *testing.T) {
 		}})
 		m := p.member(g, annsNewKeys).Formerly(readtest.Author)
 		g.places(m, plainOrder.of(m.NewKey()), 2, "")
-		g.places(m, plainOrder.of(old), 0, client.ErrUnavailable)
+		_, _, err := m.Place(within(t, ample), plainOrder.of(old))
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "under another ID") {
+			t.Errorf("an order that needs the archive gives %v", err)
+		}
 		p.set(vice{})
 		g.places(m, plainOrder.of(old), 1, "") // what the first search stopped at is not taken for the retirement
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -116,9 +117,20 @@ func (p *placement) run(ctx context.Context) (*Receipt, error) {
 		return nil, r.error
 	}
 	if receipt == nil {
-		return nil, &PendingError{ID: p.id, Err: unconfirmedAsOutage(err)}
+		return nil, p.pending(unconfirmedAsOutage(err))
 	}
 	return receipt, err
+}
+
+// pending returns the error of a call that got no answer. If the member has had
+// other cards, it warns that the absence of the present slot's ID would prove nothing.
+func (p *placement) pending(err error) error {
+	m := p.member
+	own, _ := m.ledger.Roster().ByKey(m.Address().Sign)
+	if len(m.former) > 0 || len(m.ledger.Roster().CardsBefore(own)) > 0 {
+		err = fmt.Errorf("%w; a former key may have saved the order under another ID, so repeat it under its key", err)
+	}
+	return &PendingError{ID: p.id, Err: err}
 }
 
 func (p *placement) place(ctx context.Context) (*Receipt, error) {
