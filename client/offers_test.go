@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
-	"tidewater.example/sealed/internal/service/agent"
 )
 
 func proposal(start string, expires time.Time) []byte {
@@ -51,16 +49,18 @@ func TestAnAgentSignsOneOfferForAKey(t *testing.T) {
 
 func TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk(t *testing.T) {
 	t.Parallel()
-	g, key := newGrid(t), client.NewKey()
-	var offers [2]deal.Offer
-	for i := range offers {
-		time.Sleep(time.Second)
-		if status := g.serveAgent(g.install(1))("POST /v1/offers", key, proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i]); status != 200 {
-			t.Fatalf("the offer gets %d", status)
+	for _, key := range []string{"k", client.NewKey()} {
+		g := newGrid(t)
+		var offers [2]deal.Offer
+		for i := range offers {
+			time.Sleep(time.Second)
+			if status := g.serveAgent(g.install(1))("POST /v1/offers", key, proposal("2030-01-01T00:00:00Z", time.Time{}), &offers[i]); status != 200 {
+				t.Fatalf("the offer gets %d", status)
+			}
 		}
-	}
-	if offers[0].Deal != offers[1].Deal {
-		t.Error("the repeat got a second offer")
+		if offers[0].Deal != offers[1].Deal {
+			t.Errorf("under %q the repeat got a second offer", key)
+		}
 	}
 }
 
@@ -143,18 +143,24 @@ func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
 	}
 }
 
-func TestAnAgentSignsNoNewOfferWithNoTimeAtAll(t *testing.T) {
+func TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	call, request := g.serveAgent(g.install(1)), proposal("2030-01-01T00:00:00Z", time.Time{})
-	var problem agent.Problem
-	if status := call("POST /v1/offers", "k", request, &problem); status != 400 || !strings.Contains(problem.Message, "an expiry, or a dated key") {
-		t.Errorf("the offer gets %d and %v", status, &problem)
+	dated := call("POST /v1/offers", client.NewKey(), request, nil)
+	expiring := call("POST /v1/offers", "expiring", proposal("2030-01-01T00:00:00Z", time.Now().Add(time.Hour)), nil)
+	wrong := call("POST /v1/offers", "k", proposal("2031-01-01T00:00:00Z", time.Time{}), nil)
+	if dated != 200 || expiring != 200 || wrong != 400 || g.trades() != 0 {
+		t.Fatalf("the offers get %d, %d and %d, and save %d trades", dated, expiring, wrong, g.trades())
 	}
-	// An offer whose file exists, as one that an earlier build has signed, is still given.
 	var first, again deal.Offer
-	call("POST /v1/offers", "k", proposal("2030-01-01T00:00:00Z", time.Now().Add(time.Hour)), &first)
-	if status := call("POST /v1/offers", "k", request, &again); status != 200 || again.Deal != first.Deal {
-		t.Errorf("the repeat gets %d", status)
+	call("POST /v1/offers", "k", request, &first)
+	time.Sleep(time.Second)
+
+	lost := g.install(1)
+	g.replaceKeysOf("ann", lost)
+	status := g.serveAgent(lost)("POST /v1/offers", `"k"`, request, &again)
+	if open := time.Until(first.Expires); status != 200 || again.Deal != first.Deal || g.trades() != 1 || (open-deal.DefaultValidity).Abs() > ample {
+		t.Errorf("after a lost disk and a new key the repeat gets %d, the ledger has %d trades, and the offer is open for %v", status, g.trades(), open)
 	}
 }

@@ -59,6 +59,16 @@ It keeps its schedule ([agent.md](agent.md)) and has no files for requests. Its 
 
 **A weaker promise.** The agent used to tell the first request that accepted an offer from one under another key, which got `replayed`. That took a file for each acceptance and the key inside the trade's ID. Both now get the receipt, and `Idempotent-Replayed` tells a later one. The deal counts once either way.
 
+## An offer whose key has no time
+
+A deal's ID covers its expiry. If the request names none and its key has no time, only the agent's file held the first attempt's time, and a repeat after a lost disk was a second deal. Three ways were built, in this order.
+
+1. **Keep the file, and call the rest a limit.** Every old program works, but a known way to double a bill stays.
+2. **Refuse such an offer.** Nothing doubles, but both documented examples of the last release make exactly that request, and got 400.
+3. **Let the ledger date the key.** The agent withdraws a key that follows from the offer's, and counts from that block's time. Old programs work and nothing doubles. It costs one trade that binds nobody, and such an offer can no longer be made in an outage. It had first been dismissed because an offer "saves nothing", which was the wrong thing to protect.
+
+The third is kept. `deal.ProposeOnce` and `sealed deal offer --ref` are new, so they refuse, and teach the dated key.
+
 ## What failed
 
 - The first scan let a later record replace an earlier one as soon as its key could be read. The simulated disk's first seed cut the power during a replacement, left the new key sound and the body torn, and the scan erased the acknowledged order. It now checks the body first.

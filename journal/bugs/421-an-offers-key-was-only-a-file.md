@@ -14,6 +14,6 @@
 
 **What the first fix cost.** The agent reads `agent/keys` each hour. An earlier build calls the repeat of an erased offer `replayed`.
 
-**Fix.** A dated key gives the default expiry, and the nonce [takes no seed](761-an-offer-doubled-after-a-new-key.md), so a repeat is one deal with no file. A key with no time and no `expires` has nothing to give an expiry, so a new offer of that kind is refused. That breaks the examples of earlier releases, which make exactly that request. It was first kept as a limit for their sake, and then refused, since a known way to double a bill is worse. An expiry that follows from the delivery would leave offers open for months, and dating the key by a trade would make an offer save something.
+**Fix.** A dated key gives the default expiry, and the nonce [takes no seed](761-an-offer-doubled-after-a-new-key.md), so a repeat is one deal with no file. A key with no time and no `expires` is [dated by the ledger](../outbox-queue.md#an-offer-whose-key-has-no-time).
 
-**Tests.** `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk`, `TestAnAgentSignsNoNewOfferWithNoTimeAtAll`, `TestAnAgentSignsOneOfferForAKey` and `TestAnAgentErasesTheTermsOfAnExpiredOffer`.
+**Tests.** `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk`, `TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate`, `TestAnAgentSignsOneOfferForAKey` and `TestAnAgentErasesTheTermsOfAnExpiredOffer`.

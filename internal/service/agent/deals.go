@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -12,7 +13,7 @@ import (
 
 func (a *Agent) routeDeals(api huma.API) {
 	route(api, "POST /v1/offers", huma.Operation{
-		OperationID: "offer", Summary: "Sign an offer, to hand to the other party. It saves nothing", MaxBodyBytes: deal.MaxOffer,
+		OperationID: "offer", Summary: "Sign an offer, to hand to the other party. It saves no terms", MaxBodyBytes: deal.MaxOffer,
 	}, unqueued(a, a.offer))
 	route(api, "POST /v1/trades/{id}/cancellation", huma.Operation{
 		OperationID: "offer-to-cancel", Summary: "Sign an offer to cancel the deal that a trade accepted. It saves nothing",
@@ -31,7 +32,7 @@ type Proposal struct {
 	Price    *int64    `json:"price_millionths_per_kwh" nullable:"false" doc:"Below zero the seller pays."`
 	Start    time.Time `json:"start" doc:"Of delivery. All times are in whole seconds."`
 	End      time.Time `json:"end"`
-	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key. With any other key it is required."`
+	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key. For any other key the ledger is asked for that time, which saves a trade that binds nobody."`
 	Note     string    `json:"note,omitempty"`
 }
 
@@ -57,10 +58,39 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
 		terms: func() (deal.Terms, error) { return terms, nil },
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			return deal.ProposeOnce(ctx, a.member, in.Key, terms)
+			return a.propose(ctx, in.Key, terms)
 		},
 	})
 	return &reply[*deal.Offer]{offer}, err
+}
+
+// propose is deal.ProposeOnce, but has the ledger date a key with no time if the terms name no expiry. It ends a key that
+// follows from the caller's. The block of that trade has the same time for every copy of the profile, for ever.
+func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*deal.Offer, error) {
+	key, err := client.BareKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if _, dated, _ := client.KeyTime(key); dated || !terms.Expires.IsZero() { // BareKey has checked it
+		return deal.ProposeOnce(ctx, a.member, key, terms)
+	}
+	// Wrong terms must not start the offer's time. This trial is shown to nobody.
+	trial := terms
+	now, _ := a.member.Clock()
+	trial.Expires = now.Add(deal.DefaultValidity)
+	if _, err := deal.Propose(ctx, a.member, trial); err != nil {
+		return nil, err
+	}
+	var receipt *client.Receipt
+	err = a.upgrader.around(ctx, func() (err error) {
+		receipt, err = a.member.Withdraw(ctx, reservedKeys+"offer/"+key)
+		return err
+	})
+	if receipt == nil { // with a receipt, any trade dates the key
+		return nil, fmt.Errorf("%w; only the ledger can date this offer, since it has neither a dated key nor an expiry", err)
+	}
+	terms.Expires = receipt.Time.Add(deal.DefaultValidity)
+	return deal.ProposeOnce(ctx, a.member, key, terms)
 }
 
 // cancelBy returns the expiry of a new offer to cancel, or zero for the default. A second such offer doubles nothing, so any key will do.
