@@ -50,7 +50,7 @@ class Scene:
     silent_dealers: bool = False
     stall: bool = False  # the dealers' disk stands still for STALL_S from BEGIN, and an overload is judged from END on
     one_core: bool = False  # wide links, and one core for all nodes and gateways
-    no_roster: bool = False  # at BEGIN the roster changes, so all clients lack the one in force, and as many newcomers have none
+    no_roster: bool = False  # at BEGIN the roster changes, so all clients lack the one in force, and newcomers keep fetching all of it
     aged: bool = False  # clients turn a minute old at about second 15, when their background checks fall due
 
 

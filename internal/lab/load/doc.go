@@ -22,8 +22,8 @@
 // they took the same path.
 //
 // With --no-roster they call neither, as the shared client does. No client can save without the roster, so those that
-// lack one are a crowd apart: each controller starts a second client within 5 s of the first phase's end, which
-// downloads the whole roster and then stops.
+// lack one are a crowd apart: one controller in ten starts a second client within 5 s of the first phase's end, which
+// downloads the whole roster and is then replaced by another.
 //
 // A connection takes an open file at each end, so the lab plans around the limit of a process. It allows two
 // connections for each client in the load, and 1.25 at the gateways with one of them down. At a limit of 20,000,

@@ -11,23 +11,26 @@ import (
 )
 
 const (
+	// residentsPerNewcomer gives enough downloads to take all the bytes that gateways allow for them. A newcomer
+	// dials every gateway, so many more would test the limit on connections instead. See journal/scenes-with-no-roster.md.
+	residentsPerNewcomer = 10
 	// arrivalSpan is the time within which all the newcomers arrive.
 	arrivalSpan = 5 * time.Second
 	// newcomerPause is how long one waits before it asks again for a roster that it was refused.
 	newcomerPause = time.Second
 )
 
-// admitNewcomers starts another client for each resident, with no roster, as the first phase ends.
-// Each asks for the roster until it has that, or the part has sent all its trades.
+// admitNewcomers starts clients with no roster as the first phase ends. Each asks for the roster
+// until it has that, and is then replaced by another, until the part has sent all its trades.
 func (l *Load) admitNewcomers(ctx context.Context, sent <-chan struct{}) {
 	ctx, stop := context.WithCancel(ctx)
 	var all sync.WaitGroup
 	var served atomic.Int64
 	first := l.Start.Add(l.Workload.Phases[0].Seconds.Duration())
-	for i, controller := range l.residents {
+	for i := 0; i < len(l.residents); i += residentsPerNewcomer {
 		arrival := first.Add(arrivalSpan * time.Duration(i) / time.Duration(len(l.residents)))
 		all.Go(func() {
-			if follow.Sleep(ctx, time.Until(arrival)) && l.fetchRoster(ctx, int(controller)) {
+			for follow.Sleep(ctx, time.Until(arrival)) && l.fetchRoster(ctx, int(l.residents[i])) {
 				served.Add(1)
 			}
 		})
@@ -35,7 +38,7 @@ func (l *Load) admitNewcomers(ctx context.Context, sent <-chan struct{}) {
 	<-sent
 	stop()
 	all.Wait()
-	l.Log.Info("newcomers", "part", l.Part, "of", len(l.residents), "fetched_the_roster", served.Load())
+	l.Log.Info("newcomers", "part", l.Part, "fetched_the_roster", served.Load())
 }
 
 // fetchRoster reports whether a new client of a controller got the roster in force.
