@@ -75,7 +75,7 @@ That column is `go test ./internal/lab/planted -run PlantedOrderBugs -order-bugs
 
 Two more variants of the model are limits that stay, and no bugs to plant. Losing `first_card` after a theft doubled in 1 seed, and losing a card after an earlier build took a key that was dated ahead in 2. The random test avoids both.
 
-`TestAKeyHasOneTrade` plays 30 scenes for each of 12 seeds, at about half a second of CPU for each seed. LIVES
+`TestAKeyHasOneTrade` plays 30 scenes for each of 12 seeds, at about half a second of CPU for each seed. With `-order-lives 1500` it made 97,000 calls, and held their answers against 52,820 trades with no fault, twice, and both runs gave the same counts.
 A scene sends an order, lets up to three things happen to it, and sends it again. That is why it finds in a few seeds what the model's uniform steps found in one of 2,000.
 It has one gateway and four dealers in memory, and no slips. Its calls interleave only between a call's look-ups and the arrival of its split.
 
