@@ -42,6 +42,15 @@ for (const v of vectors("parties")) {
   });
 }
 
+for (const v of vectors("keyed-parties")) {
+  test(`keyed parties: ${v.name}`, () => {
+    const inForce = { number: v.in_force.number, digest: unhex(v.in_force.digest) };
+    const trade = { author: unhex(v.from.sign), authorRead: unhex(v.from.read), to: { sign: unhex(v.to.sign), read: unhex(v.to.read) } };
+    const [author, to, refusal] = v.verdict.split("/");
+    assert.deepEqual(roster.verdict({ ...trade, roster: inForce }), refusal || { author, to });
+  });
+}
+
 test("an energy trade is between its author and the member it is addressed to", () => {
   const [ann, bob, eve] = [roster.address("ann"), roster.address("bob"), new Keys(new Uint8Array(32).fill(9)).address];
   const opening = (author: Address, to: Address, seller: Address, buyer: Address) => () => {
