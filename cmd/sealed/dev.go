@@ -95,7 +95,7 @@ func (c *devStatus) Run(ctx context.Context) error {
 type devStart struct {
 	clusterFlag
 	Names   []string      `arg:"" optional:"" name:"name" help:"The default is all that are down."`
-	Timeout time.Duration `default:"5m" help:"How long to wait for the upgrade of a cluster that an earlier release made."`
+	Timeout time.Duration `default:"5m" help:"How long to wait for each step in the upgrade of a cluster that an earlier release made."`
 }
 
 func (c *devStart) Run(ctx context.Context) error {

@@ -55,7 +55,10 @@ func submitUnderNewKey(ctx context.Context, member *client.Member, order client.
 	}
 	order.Reference = member.NewKey()
 	receipt, _, err := member.Place(ctx, order)
-	if errors.Is(err, code.TooEarly) && !sent { // this machine's clock is fast, and the member has learned the ledger's by now
+	if !sent && (errors.Is(err, code.TooEarly) || errors.Is(err, code.LostKey)) {
+		// The key was dated with no call. By now the member knows the ledger's time, and when a lost card was retired.
+		// A key's time has whole seconds, and must lie in a later one than that retirement.
+		time.Sleep(time.Second)
 		order.Reference = member.NewKey()
 		receipt, _, err = member.Place(ctx, order)
 	}

@@ -34,9 +34,7 @@ func (c *memberUpgrade) Run(ctx context.Context) error {
 	options := client.UpgradeOptions{
 		Outboxes: c.Outbox, From: c.From,
 		AcceptReused: c.AcceptReused, AcceptWrittenOff: c.AcceptWrittenOff, AcceptDamaged: c.AcceptDamaged,
-		Progress: func(position, end uint64) {
-			fmt.Fprintf(os.Stderr, "The search is at position %d of at most %d.\n", position, end)
-		},
+		Progress: sayProgress,
 	}
 	return c.with(func(member *client.Member) error {
 		report, err := member.WithTimeout(c.Timeout).Upgrade(ctx, options)
@@ -56,6 +54,10 @@ func (c *memberUpgrade) Run(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func sayProgress(position, end uint64) {
+	fmt.Fprintf(os.Stderr, "The search is at position %d of at most %d.\n", position, end)
 }
 
 // explainUpgrade says what a member's owner should know or do after its upgrade.
@@ -116,13 +118,13 @@ func (c *memberFirstCard) Run(ctx context.Context) error {
 // upgrade brings a cluster that an earlier release founded to the present version of the protocol. That
 // takes every node, so if only some processes were named it goes no further than version 2, which takes a quorum.
 func (c *devStart) upgrade(ctx context.Context, cluster *devnet.Cluster) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	raising, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	wanted := uint32(committee.KeyedVersion)
 	if len(c.Names) > 0 {
 		wanted = devnet.EscrowVersion
 	}
-	version, err := cluster.Raise(ctx, wanted, func(from, to uint32) {
+	version, err := cluster.Raise(raising, wanted, func(from, to uint32) {
 		fmt.Fprintf(os.Stderr, "This ledger is of version %d. The authority now allows version %d, and calls handovers.\n", from, to)
 	})
 	switch {
@@ -137,16 +139,16 @@ func (c *devStart) upgrade(ctx context.Context, cluster *devnet.Cluster) error {
 	}
 	profiles, err := cluster.Profiles()
 	for i := 0; err == nil && i < len(profiles); i++ {
-		err = upgradeProfile(ctx, profiles[i])
+		err = c.upgradeProfile(ctx, profiles[i])
 	}
 	return err
 }
 
 // upgradeProfile takes a member's step for it. A member that cannot take it, or needs its owner's word, holds up no other.
-func upgradeProfile(ctx context.Context, profile string) error {
+func (c *devStart) upgradeProfile(ctx context.Context, profile string) error {
 	var report *client.UpgradeReport
 	err := profileFlag{profile}.with(func(member *client.Member) (err error) {
-		report, err = member.Upgrade(ctx, client.UpgradeOptions{})
+		report, err = member.WithTimeout(c.Timeout).Upgrade(ctx, client.UpgradeOptions{Progress: sayProgress})
 		return err
 	})
 	switch {
