@@ -50,12 +50,12 @@ func TestAChangeOfRosterAnswersTradesInFlightWithItsHeaderAndBlamesNobody(t *tes
 					time.Sleep(30 * time.Millisecond)
 				}
 				r.set(forgetful, 0)
-				changed := time.Now()
 				r.enact(r.client, ledger.RosterRef{Number: 2})
+				changed := time.Now() // when the gateway has the block, for which it may first have asked a paused dealer
 				for _, o := range outcomes {
 					r.fails(code.StaleRoster, o)
 				}
-				if took := time.Since(changed); took > 50*time.Millisecond {
+				if took := time.Since(changed); took > 0 {
 					t.Errorf("the answers took %v", took)
 				}
 

@@ -56,7 +56,7 @@ var stormQuarry = []struct {
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["wipes","wipes in a row","no repairs"]}`},
 
 	{bug{"an old folder signs twice", []edit{ // bug 6
-		{"internal/storage/signing/signing.go", "own.Join(mirrored)", "own.Record"},
+		{"internal/storage/signing/signing.go", "own.Join(mirrored.Record)", "own.Record"},
 		{"internal/node/watermark.go", "rolledBack(v *view) bool {", "rolledBack(v *view) bool {\nreturn false"},
 	}, []string{"signed twice"}},
 		`{"Seats":4,"Pool":1,"HopMs":1,"Storms":1,"StormS":40,"Troubles":["rollbacks","fog","cut at write","cut at message"]}`},
