@@ -55,7 +55,7 @@ var orderingFlaws = []flaw{
 	{"a lock is named before its proof is durable", []edit{{signingDir + "signing.go", "return s.cfg.Mirror.SetSpare(s.files.epoch, slot, proof)", "return nil"}}, "storage/signing.TestPowerFailsAtEveryWrite"},
 	{"a proof is written over the last", []edit{{signingDir + "proofs.go", "proofsAt+size <= e.from", "true"}}, "storage/signing.TestATornWriteSparesTheFoldersLastProof"},
 	{"decay passes for a torn write", []edit{{signingDir + "pages.go", "case len(witnessed) == 0:", "case false:"}}, "storage/signing.TestDamageToTheFolderNeverPassesForAnOlderRecord"},
-	{"a start does not rewrite the mirror", []edit{{signingDir + "signing.go", "s.writeBoth(data, func() error { return s.files.replace(content) })", "s.files.replace(content)"}}, "storage/signing.TestFirstOneCopyGoesBackAndThenTheOther"},
+	{"a start does not rewrite the mirror", []edit{{signingDir + "signing.go", "s.writeBoth(inMirror, func() error { return s.files.replace(content) })", "s.files.replace(content)"}}, "storage/signing.TestFirstOneCopyGoesBackAndThenTheOther"},
 	{"the upgrade drops the lock", []edit{{signingDir + "comet.go", "lock.height == last.height", "false"}}, "node/consensus.TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade"},
 	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
 	{"the old build can open the watermark", []edit{{"internal/storage/watermark/watermark.go", "ownerOf(digest.FencedWatermark,", "ownerOf(digest.Watermark,"}}, "storage/watermark.TestOpeningAWatermarkFencesTheOldBuildOut"},
