@@ -123,11 +123,10 @@ func (m *Member) upgrade(ctx context.Context, options UpgradeOptions) (*UpgradeR
 			options.Progress(min(position, end), end)
 		}
 	})
-	trades, err := search.run(ctx, slips)
+	outcome, err := search.run(ctx, slips)
 	if err != nil {
 		return nil, err
 	}
-	outcome := oldrefs.Decide(trades, slips)
 	if err := needsWord(outcome, options); err != nil {
 		return nil, err
 	}

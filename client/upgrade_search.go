@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,13 +34,13 @@ type oldSearch struct {
 	report   func(position uint64)
 
 	mu       sync.Mutex
-	progress oldrefs.Progress
-	known    map[ID]bool // the trades in progress
+	progress oldrefs.Progress // whose Trades are as of the last time that it was kept
+	trades   map[ID]oldrefs.Trade
 	keptAt   time.Time
 }
 
 func (m *Member) newOldSearch(list *oldrefs.List, report func(position uint64)) *oldSearch {
-	s := &oldSearch{member: m, lostKeys: len(list.Unsearched) > 0, report: report, known: make(map[ID]bool), keptAt: time.Now()}
+	s := &oldSearch{member: m, lostKeys: len(list.Unsearched) > 0, report: report, trades: make(map[ID]oldrefs.Trade), keptAt: time.Now()}
 	s.progress = oldrefs.Progress{Ledger: list.Ledger, From: list.From, Next: list.From}
 	for _, keys := range m.allKeys() {
 		s.progress.Keys = append(s.progress.Keys, keys.Address().Sign)
@@ -47,39 +50,33 @@ func (m *Member) newOldSearch(list *oldrefs.List, report func(position uint64)) 
 		s.progress.Resume(s.path)
 	}
 	for _, t := range s.progress.Trades {
-		s.known[t.ID] = true
+		s.trades[t.ID] = t
 	}
 	return s
 }
 
-// run returns the member's trades from the search's first position on, and every saved trade that a slip names.
-func (s *oldSearch) run(ctx context.Context, slips []oldrefs.Slip) ([]oldrefs.Trade, error) {
+// run finds the member's trades from the search's first position on, and holds them against its slips.
+// It reads a trade only if no slip settles its reference, since otherwise the members together would read the whole ledger.
+func (s *oldSearch) run(ctx context.Context, slips []oldrefs.Slip) (o oldrefs.Outcome, _ error) {
 	defer s.keep()
-	if err := s.retryWrittenOff(ctx); err != nil {
-		return nil, err
-	}
-	if err := s.scan(ctx); err != nil {
-		return nil, fmt.Errorf("searching the ledger from position %d: %w", s.progress.Next, err)
-	}
-	if err := s.lookUp(ctx, slips); err != nil {
-		return nil, fmt.Errorf("looking up the trades of the outbox's slips: %w", err)
-	}
-	return s.progress.Trades, nil
-}
-
-// retryWrittenOff reads again what an earlier run found written off, since it may have returned.
-func (s *oldSearch) retryWrittenOff(ctx context.Context) error {
-	for i, t := range s.progress.Trades {
-		if t.Standing != oldrefs.WrittenOff {
-			continue
+	var writtenOff []ID // by an earlier run's finding, and they may have returned
+	for _, t := range s.progress.Trades {
+		if t.Standing == oldrefs.WrittenOff {
+			writtenOff = append(writtenOff, t.ID)
 		}
-		again, err := s.examine(ctx, t.ID)
-		if err != nil {
-			return err
-		}
-		s.progress.Trades[i] = again
 	}
-	return nil
+	if err := s.scan(ctx, slips); err != nil {
+		return o, fmt.Errorf("searching the ledger from position %d: %w", s.progress.Next, err)
+	}
+	for toJudge := append(writtenOff, s.takeSlips(slips)...); ; toJudge = o.ToJudge {
+		if err := s.judge(ctx, toJudge); err != nil {
+			return o, fmt.Errorf("looking up the trades of the outbox's slips: %w", err)
+		}
+		o = oldrefs.Decide(s.sorted(), slips)
+		if len(o.ToJudge) == 0 {
+			return o, nil
+		}
+	}
 }
 
 // oldEntry is what scan learns from one entry of a block.
@@ -89,8 +86,18 @@ type oldEntry struct {
 }
 
 // scan tries every commitment for the member's tag, up to the first of version 4.
-func (s *oldSearch) scan(ctx context.Context) error {
+func (s *oldSearch) scan(ctx context.Context, slips []oldrefs.Slip) error {
 	m, from, reads := s.member, s.progress.Next, semaphore.NewWeighted(oldReadsAtOnce)
+	lost, err := m.WrittenOff(ctx)
+	if err != nil {
+		return err
+	}
+	named := make(map[ID]bool, len(slips))
+	for _, slip := range slips {
+		if slip.Mark != nil {
+			named[slip.ID] = true
+		}
+	}
 	work := func(ctx context.Context, _ *congestion, b *block, entry int) ([]oldEntry, error) {
 		if b.manifests[entry].Header.Form == share.KeyedForm {
 			return []oldEntry{{keyed: true}}, nil
@@ -105,7 +112,10 @@ func (s *oldSearch) scan(ctx context.Context) error {
 		defer reads.Release(1)
 		trades := make([]oldrefs.Trade, len(found))
 		for i, e := range found {
-			if trades[i], err = s.examine(ctx, e.ID); err != nil {
+			mayBeLost := slices.ContainsFunc(lost, func(span Span) bool { return span.First <= e.Position && e.Position <= span.Last })
+			if named[e.ID] && !mayBeLost {
+				trades[i] = oldrefs.Trade{Position: e.Position, ID: e.ID, Standing: oldrefs.Unjudged}
+			} else if trades[i], err = s.examine(ctx, e.ID); err != nil {
 				return nil, err
 			}
 		}
@@ -127,15 +137,26 @@ func (s *oldSearch) scan(ctx context.Context) error {
 	return nil
 }
 
-// lookUp examines the trades that slips name, and that the scan has not met.
-func (s *oldSearch) lookUp(ctx context.Context, slips []oldrefs.Slip) error {
-	var ids []ID
-	asked := make(map[ID]bool)
+// takeSlips returns the trades that slips name, and that the scan has not met. If the scan began
+// after the first position, it takes the word of a slip that says that its trade is saved.
+func (s *oldSearch) takeSlips(slips []oldrefs.Slip) (toJudge []ID) {
+	seen := make(map[ID]bool)
 	for _, slip := range slips {
-		if !slip.Damaged && !s.known[slip.ID] && !asked[slip.ID] {
-			ids, asked[slip.ID] = append(ids, slip.ID), true
+		if _, met := s.trades[slip.ID]; met || slip.Damaged || seen[slip.ID] {
+			continue
+		}
+		seen[slip.ID] = true
+		if s.progress.From > 1 && slip.Draft == nil && slip.Mark != nil {
+			s.trades[slip.ID] = oldrefs.Trade{ID: slip.ID, Standing: oldrefs.Unjudged}
+		} else {
+			toJudge = append(toJudge, slip.ID)
 		}
 	}
+	return toJudge
+}
+
+// judge examines trades. One that is absent never will be saved, since version 4 takes no draft of its form.
+func (s *oldSearch) judge(ctx context.Context, ids []ID) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(oldReadsAtOnce)
 	for _, id := range ids {
@@ -144,7 +165,8 @@ func (s *oldSearch) lookUp(ctx context.Context, slips []oldrefs.Slip) error {
 				return err
 			}
 			t, err := s.examine(ctx, id)
-			if code.Of(err) == code.UnknownID { // and it never will be saved, since version 4 takes no draft of its form
+			if code.Of(err) == code.UnknownID {
+				s.forget(id)
 				return nil
 			} else if err == nil {
 				s.note(0, t)
@@ -213,9 +235,7 @@ func (s *oldSearch) note(next uint64, trades ...oldrefs.Trade) {
 	defer s.mu.Unlock()
 	s.progress.Next = max(s.progress.Next, next)
 	for _, t := range trades {
-		if !s.known[t.ID] {
-			s.progress.Trades, s.known[t.ID] = append(s.progress.Trades, t), true
-		}
+		s.trades[t.ID] = t
 	}
 	if time.Since(s.keptAt) >= progressEvery {
 		s.keep()
@@ -223,8 +243,20 @@ func (s *oldSearch) note(next uint64, trades ...oldrefs.Trade) {
 	}
 }
 
+func (s *oldSearch) forget(id ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.trades, id)
+}
+
+// sorted returns the trades by position.
+func (s *oldSearch) sorted() []oldrefs.Trade {
+	return slices.SortedFunc(maps.Values(s.trades), func(a, b oldrefs.Trade) int { return cmp.Compare(a.Position, b.Position) })
+}
+
 func (s *oldSearch) keep() {
 	if s.path != "" {
+		s.progress.Trades = s.sorted()
 		_ = s.progress.Write(s.path) // without it, the next run only searches more
 	}
 	s.keptAt = time.Now()

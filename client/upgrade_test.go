@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
@@ -360,7 +361,6 @@ func TestAnUpgradeThatHasStoppedReadsNothingTwice(t *testing.T) {
 	g.switchToKeys()
 	g.stops("--accept-reused", client.UpgradeOptions{})
 	g.Trade(1, 10)
-	readsATrade := func(q read.Query) bool { return q.Secret != read.Confirmation }
 	if !slices.ContainsFunc(g.Queries(), readsATrade) {
 		t.Fatal("the first run read nothing")
 	}
@@ -369,6 +369,42 @@ func TestAnUpgradeThatHasStoppedReadsNothingTwice(t *testing.T) {
 		t.Error("the second run read a trade again")
 	}
 }
+
+// All members upgrade in the same hour, and would otherwise read the whole ledger between them.
+func TestAnUpgradeReadsNoTradeThatASlipSettles(t *testing.T) {
+	t.Parallel()
+	for _, from := range []uint64{1, 3} {
+		g := newOldGrid(t)
+		first, second := g.saveOld(g.oldDraft("first")), g.saveOld(g.oldDraft("second"))
+		g.writeSlip(g.ownOutbox(), "first", first, nil)
+		g.writeSlip(g.ownOutbox(), "second", second, nil)
+		g.switchToKeys()
+		g.mustUpgrade(client.UpgradeOptions{From: from})
+		if slices.ContainsFunc(g.Queries(), readsATrade) || g.calls(api.GatewayServiceLookupProcedure) > 0 {
+			t.Errorf("from position %d, it asked for a trade", from)
+		}
+		g.repeats("first", first)
+		if !slices.ContainsFunc(g.Queries(), readsATrade) || g.calls(api.GatewayServiceLookupProcedure) == 0 {
+			t.Error("the test does not see the repeat's calls")
+		}
+	}
+}
+
+func TestAnUpgradeJudgesSlipsThatDisagree(t *testing.T) {
+	t.Parallel()
+	for _, from := range []uint64{1, 3} {
+		g := newOldGrid(t)
+		binding, second := g.saveOld(g.oldDraft("order")), t.TempDir()
+		toNobody := sharetest.FirstDraft(readtest.Author, g.Genesis.ID(), addressOf(99), []byte("order"), time.Now())
+		g.writeSlip(g.ownOutbox(), "order", g.saveOld(toNobody), nil)
+		g.writeSlip(second, "order", binding, nil)
+		g.switchToKeys()
+		g.mustUpgrade(client.UpgradeOptions{From: from, Outboxes: []string{second}})
+		g.repeats("order", binding)
+	}
+}
+
+func readsATrade(q read.Query) bool { return q.Secret != read.Confirmation }
 
 func TestUpgradesThatRaceLoseNoOutbox(t *testing.T) {
 	t.Parallel()

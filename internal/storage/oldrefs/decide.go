@@ -17,6 +17,7 @@ const (
 	KeyLost                    // a card whose secret key is lost may have made it, so it cannot be read
 	WrittenOff                 // the authority has declared it lost, so it cannot be read
 	Binding                    // it binds its two parties
+	Unjudged                   // it was not read, because a slip gave its reference
 )
 
 // A Trade is a saved trade from before version 4 that the search has met, or that a slip names.
@@ -30,6 +31,9 @@ type Trade struct {
 
 // An Outcome is what a member's trades and slips come to.
 type Outcome struct {
+	// ToJudge are Unjudged trades that their slips do not settle. Unless it is empty, the rest is not final.
+	ToJudge []share.ID
+
 	Entries []Entry // for the List
 	Unsent  []Slip  // whose drafts were never saved
 	Unnamed int     // trades that bind, and have no reference that is known
@@ -58,11 +62,13 @@ func Decide(trades []Trade, slips []Slip) (o Outcome) {
 			add(t.Mark, t)
 		}
 	}
-	unsent := make(map[share.Mark][]share.ID)
+	unsent, damaged := make(map[share.Mark][]share.ID), make(map[share.Mark]bool)
 	for _, s := range slips {
 		t, isSaved := saved[s.ID]
 		switch {
-		case s.Damaged || s.Mark == nil:
+		case s.Damaged:
+			damaged[*s.Mark] = true
+		case s.Mark == nil:
 		case isSaved && t.Standing != Foreign:
 			add(*s.Mark, t)
 		case isSaved || s.Draft == nil:
@@ -80,7 +86,11 @@ func Decide(trades []Trade, slips []Slip) (o Outcome) {
 	slices.SortFunc(o.Entries, func(a, b Entry) int { return bytes.Compare(a.Mark[:], b.Mark[:]) })
 	for _, e := range o.Entries {
 		var orders []share.ID
+		contested := len(under[e.Mark])+len(unsent[e.Mark]) > 1 || damaged[e.Mark]
 		for _, t := range under[e.Mark] {
+			if t.Standing == Unjudged && contested {
+				o.ToJudge = append(o.ToJudge, t.ID)
+			}
 			if t.Standing != Void {
 				orders = append(orders, t.ID)
 			}
@@ -96,9 +106,13 @@ func Decide(trades []Trade, slips []Slip) (o Outcome) {
 		}
 	}
 	for _, t := range trades {
-		if t.Standing == WrittenOff {
+		switch {
+		case t.Standing == WrittenOff:
 			o.WrittenOff = append(o.WrittenOff, t.ID)
-		} else if t.Standing == Binding && !named[t.ID] {
+		case named[t.ID]:
+		case t.Standing == Unjudged: // its slip has gone since an earlier run
+			o.ToJudge = append(o.ToJudge, t.ID)
+		case t.Standing == Binding:
 			o.Unnamed++
 		}
 	}

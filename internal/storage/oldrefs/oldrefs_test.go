@@ -46,6 +46,12 @@ func TestEachReferenceGetsTheTradeThatItsCallerMeant(t *testing.T) {
 		"damage, but it is found":  {[]Trade{marked(1, Binding)}, []Slip{damaged}, Outcome{Entries: entry(1, false)}},
 		"damage":                   {nil, []Slip{damaged}, Outcome{Damaged: []Slip{damaged}}},
 		"damage beside a void":     {[]Trade{marked(1, Void)}, []Slip{damaged}, Outcome{Entries: entry(1, true), Damaged: []Slip{damaged}}},
+		"a slip settles it":        {[]Trade{unmarked(1, Unjudged)}, []Slip{slip(1), slip(1)}, Outcome{Entries: entry(1, false)}},
+		"its slip has gone":        {[]Trade{unmarked(1, Unjudged)}, nil, Outcome{ToJudge: []share.ID{{1}}}},
+		"a slip beside another trade": {
+			[]Trade{unmarked(1, Unjudged), marked(2, Void)}, []Slip{slip(1)},
+			Outcome{ToJudge: []share.ID{{1}}, Entries: entry(1, false)},
+		},
 		"freed and used again": {
 			[]Trade{marked(1, Binding), marked(2, Binding)}, []Slip{slip(1)},
 			Outcome{Entries: entry(2, false), Reused: [][]share.ID{{{2}, {1}}}},
