@@ -11,7 +11,10 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [fingerprint](fingerprint.md) | How a node with one column knows that it fits everyone else's. |
 | [reading](reading.md) | Rebuilding a trade from dealers who may lie, paying for proofs only when one has. |
 | [one-rule](one-rule.md) | Forged refusals, hidden debts, faults in a repeated split, and readers that can be marked. |
+| [order-keys](order-keys.md) | Why the ledger judges every retry, and a save is one call. It replaces the mechanisms of [restored-outboxes](restored-outboxes.md), [fate-of-a-reference](fate-of-a-reference.md), [derived-ids](derived-ids.md) and [two-outboxes](two-outboxes.md). |
+| [keyed-form](keyed-form.md) | The bytes of version 4, how two forms of a trade live together, and what the new one costs. |
 | **Ordering** | |
+| [slow-clocks](slow-clocks.md) | Why no protocol can keep a few slow clocks from dating receipts early beside f dead dealers. |
 | [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
 | [silent-proposers](silent-proposers.md) | How long to wait for a proposer that does not propose. |
 | [liveness](liveness.md) | The rules that keep ordering live beside liars, and the fixed cost of a block. |
@@ -29,6 +32,9 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [erasure](erasure.md) | Destroying an epoch's secrets on time, on a disk that is slow. |
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
 | **Disks** | |
+| [files-that-are-away](files-that-are-away.md) | Why a late mount or a mistyped folder costs only time, and which returning file a dealer may believe. |
+| [unerasable-file-systems](unerasable-file-systems.md) | Which file systems a node refuses, and how trial clusters are let through. |
+| [erasing-first](erasing-first.md) | What a start may erase before it has opened its history. |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |
 | [damaged-history](damaged-history.md) | Why damage once rolled the ledger back, and how a node now mends its history in place. |
 | [mending](mending.md) | Staggering the scrub, and rebuilding a record of which every copy is damaged. |
@@ -40,6 +46,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [erasing-memory](erasing-memory.md) | How copies of secrets leave the heap and the stacks. |
 | [erasing-before-catching-up](erasing-before-catching-up.md) | The proof on which a node that lags erases. |
 | **Gateways** | |
+| [stale-rosters](stale-rosters.md) | What a gateway does when the roster changes, and the rolling upgrade from real programs. |
 | [start-of-a-flood](start-of-a-flood.md) | The first seconds of an overload of CPU. |
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
@@ -139,6 +146,8 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
 | [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
+| [outbox-queue](outbox-queue.md) | The outbox as one log: erasure by key, and one sync for an order in place of eight. |
+| [typescript-in-version-4](typescript-in-version-4.md) | The second client's order keys, and what it found in the first. |
 | [fate-of-a-reference](fate-of-a-reference.md) | One judge of what became of a reference. |
 | [period-ends](period-ends.md) | Ending a period on the dealers' evidence. |
 | [proven-tables](proven-tables.md) | How the office proves its tables at each answer. |
