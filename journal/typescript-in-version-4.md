@@ -39,3 +39,6 @@ Its controllers saved drafts, so it would have passed without running the rule a
 and the judge requires `replayed` with the trade's own position. A new forgery shows that the judge notices if it is not. Drafts stay, since `Prepare` and `Save` are still documented.
 
 `replaced-key` used to wait 3 s before it retired a key, because a trade in flight would rightly bind nobody. No such trade can be saved now, so the wait is gone, which makes the scene stricter. No limit of any rule changed.
+
+The short form held, and so did nine longer scenes at 7 dealers, among them `replaced-key`, `changing-rosters` and `kill-the-agent`. **`overload` broke P49 in its one run:** it saved 4,752 trades, which is 72% of a capacity of 6,624, where the rule asks for 80%.
+d4cfc1f8 held with the same seed, at 7,124 of 8,481, or 84%. Both ran on four cores of a machine whose load average was about 55, and the new build was slower from the first second, before any call was repeated. The cause is not known.
