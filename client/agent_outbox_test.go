@@ -182,10 +182,9 @@ func TestAnAgentThatCannotQueueStillAnswersForASavedTrade(t *testing.T) {
 	g := newGrid(t)
 	profile := g.install(1)
 	g.order(profile, "order", body)
-	call := g.serveAgent(profile)
-	g.drained(call)
 	path := filepath.Join(profile, "outbox", queue.FileName)
 	g.must(os.Remove(path), os.Mkdir(path, 0o700))
+	call := g.serveAgent(profile)
 	if saved, unsaved := call("POST /v1/trades?to=bob&wait=300", "order", body, nil), call("POST /v1/trades?to=bob&wait=300", "new", body, nil); saved != 200 || unsaved != 500 || g.trades() != 1 {
 		t.Errorf("the saved trade gets %d, and a new one %d", saved, unsaved)
 	}

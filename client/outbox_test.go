@@ -229,10 +229,12 @@ func TestAWithdrawalOutlastsAnOutageAndARestoredQueue(t *testing.T) {
 		t.Fatalf("in an outage the withdrawal gives %v", err)
 	}
 	g.setBoth(vice{})
+	_, twin := g.start(g.backUp(profile))
 	if receipts, err := o.Flush(ctx); len(receipts) > 0 || err != nil {
 		t.Errorf("Flush gives %v, %v", receipts, err)
 	}
 	g.answers(o, body, 1, client.ErrEnded)
+	g.answers(twin, body, 1, client.ErrEnded) // whose withdrawal still waits
 	_, o = g.start(restored)
 	if receipts, err := o.Flush(ctx); len(receipts) > 0 || !errors.Is(err, client.ErrEnded) || g.trades() != 1 {
 		t.Errorf("a restored queue gives %v, %v", receipts, err)

@@ -111,18 +111,18 @@ func (a *Agent) Close() {
 // Serve answers callers and drains the queue until the context ends. Callers that
 // are waiting for a receipt are then told that their trades are queued.
 func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
-	var erasing sync.WaitGroup
-	defer erasing.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	erasing.Go(func() { a.answers.keepErasing(ctx) })
+	background.Go(func() { a.answers.keepErasing(ctx) })
 	a.upgrader.ctx = ctx
 	defer a.upgrader.running.Wait()
 	defer cancel()
 	stop := a.queue.start()
 	defer stop()
-	if _, err := a.entries(ctx); err != nil && ctx.Err() == nil {
-		return err
+	if !a.resume(ctx) {
+		background.Go(func() { a.keepResuming(ctx) })
 	}
 	server := &http.Server{
 		Handler: a.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
@@ -141,6 +141,31 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer endGrace()
 	_ = server.Shutdown(grace) // a caller that is cut off can repeat its request
 	return nil
+}
+
+// resume takes up what waits in the outbox, and reports whether it could.
+func (a *Agent) resume(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
+	_, err := a.entries(ctx)
+	if err != nil {
+		a.options.Log.Warn("the outbox cannot be read, and is tried again", "error", err)
+	}
+	return err == nil
+}
+
+// keepResuming lets the agent serve reads and repeats while its outbox is locked, or its disk is full.
+func (a *Agent) keepResuming(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(firstAttemptTimeout):
+		}
+		if a.resume(ctx) {
+			return
+		}
+	}
 }
 
 // upgrade takes the member's step with no option, each of which would be the owner's word for something.
