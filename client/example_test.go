@@ -75,7 +75,7 @@ func ExampleMember_Settle() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		parties, err := roster.Parties(trade.Author, trade.To, trade.Roster)
+		parties, err := trade.Parties(roster)
 		if err != nil {
 			log.Fatal(err)
 		}

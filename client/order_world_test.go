@@ -234,7 +234,7 @@ func (l *life) saveAsEarlierBuild(o *intention, key string) (ended bool) {
 		save()
 		holds := func(b *readtest.Block) bool { return b.Header.Trades > 0 && b.Manifest.ID(0) == d.ID() }
 		block := l.Blocks()[slices.IndexFunc(l.Blocks(), holds)]
-		parties, err := l.inForce.Parties(d.Author, d.To, block.Header.Roster)
+		parties, err := l.inForce.Verdict(d.From(), d.To, block.Header.Roster)
 		l.must(err)
 		l.answers = append(l.answers, answerGiven{key: key, wish: plainOrder, id: d.ID(), code: codeIf(parties.Refusal != "", client.ErrEnded)})
 		return parties.Refusal != ""

@@ -109,7 +109,7 @@ func TestARivalFirstRosterGivesNoVerdict(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if p, err := r.Parties(school.Sign, school.Address, inForce); err != nil || p.Refusal != "" {
+			if p, err := r.Verdict(school.Address, school.Address, inForce); err != nil || p.Refusal != "" {
 				t.Errorf("with a roster %d of %d cards, under roster %d: %+v, %v", held.Number, len(held.Cards), inForce.Number, p, err)
 			}
 		}

@@ -211,7 +211,7 @@ func TestARosterFromAnAbandonedOneChangesNoVerdict(t *testing.T) {
 	second := enact(t, l, removal, first)
 	note, _ := try(removal, first)
 	inForce := l.Add(ledger.Proposal{Notes: []ledger.Note{note}}).Header.Roster
-	if p, err := forked.Parties(stolen.Sign, victim, inForce); !errors.Is(err, code.StaleRoster) {
+	if p, err := forked.Verdict(stolen, victim, inForce); !errors.Is(err, code.StaleRoster) {
 		t.Errorf("the forked roster judges the thief's trade: %+v, %v", p, err)
 	}
 	if _, err := try(next, abandoned); !errors.Is(err, code.BadNote) {
@@ -220,7 +220,7 @@ func TestARosterFromAnAbandonedOneChangesNoVerdict(t *testing.T) {
 
 	next = proposal(l, AdmitMembers, 3, card(l, 3))
 	third := enact(t, l, next, second)
-	if p, err := third.Parties(stolen.Sign, victim, inForce); err != nil || p.Refusal != member.RetiredAuthor {
+	if p, err := third.Verdict(stolen, victim, inForce); err != nil || p.Refusal != member.RetiredAuthor {
 		t.Errorf("by the true third roster: %+v, %v", p, err)
 	}
 	if _, err := try(next, second); err != nil {

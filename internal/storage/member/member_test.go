@@ -148,7 +148,7 @@ func TestTwoFirstRostersGiveOneVerdict(t *testing.T) {
 			if err := r.Verify(g); err != nil {
 				t.Fatal(err)
 			}
-			if p, err := r.Parties(card("bob", 2).Sign, card("ann", 1).Address, inForce); err == nil {
+			if p, err := r.Verdict(card("bob", 2).Address, card("ann", 1).Address, inForce); err == nil {
 				verdicts[p] = true
 			}
 		}

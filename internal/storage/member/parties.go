@@ -59,12 +59,6 @@ func (r *Roster) Covers(inForce ledger.RosterRef) bool {
 	}
 }
 
-// Parties is Verdict for an author of whom only the signing key is known. It cannot see that a trade of version 4
-// names a wrong read key for its author, so judge a trade that was read by Verdict.
-func (r *Roster) Parties(author sign.PublicKey, to share.Address, inForce ledger.RosterRef) (Parties, error) {
-	return r.Verdict(share.Address{Sign: author}, to, inForce)
-}
-
 // Verdict judges a trade's author and counterparty by the roster that was in force
 // at the trade's block. Every roster that covers that one gives the same answer, and
 // any other gives the error StaleRoster. A trade from before version 4 names no read key for its

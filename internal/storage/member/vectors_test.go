@@ -286,7 +286,7 @@ func TestPartiesVectors(t *testing.T) {
 		{"under a rival of an earlier roster", ann.Sign, bob, ledger.RosterRef{Number: 3, Digest: digest.Hash{2}}, "stale_roster"},
 		{"under a later roster", bob.Sign, cy, under(5), "stale_roster"},
 	}) {
-		p, err := r.Parties(v.Author, v.To, v.InForce)
+		p, err := r.Verdict(share.Address{Sign: v.Author}, v.To, v.InForce)
 		got := string(code.Of(err)) + string(p.Refusal)
 		if got == "" {
 			got = p.Author + " " + p.To
