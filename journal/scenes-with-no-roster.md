@@ -1,0 +1,43 @@
+# The scenes with no roster, in version 4
+
+## The problem
+
+Three scenes of [the collapse test](collapse.md) gave 3,000 clients no roster. They saved by address and fetched the roster in the background, and those downloads had once stopped all saving.
+In version 4 a client cannot save until it has the roster in force, so the scenes had to change.
+
+## The options
+
+All runs are single ones, on four cores of a machine that others were loading. The script asks for eight, since with fewer the load falls behind its schedule. No limit, rate or timing of a scene was changed.
+
+| Option | Result |
+|---|---|
+| Clients fetch the roster while they warm | Not run. No download would then fall within the scene, which would test nothing. |
+| Clients fetch it at their first trade | Not run. Over 2,500 of them trade, whose rosters of 270 KB and the trades need over 1,100 MB, and the links carry 900 MB in the scene's 45 s. No system could pass. |
+| The roster changes at second 10, and **3,000** newcomers with no roster fetch it | Both scenes **failed**: see below. |
+| The roster changes at second 10, and **300** newcomers fetch it over and over | Chosen. |
+
+The change makes every trader lack the roster in force at the worst moment, which is what the old scenes stood for. The newcomers supply the whole downloads.
+
+| `dip-no-roster` | d4cfc1f8, the old scene | 3,000 newcomers | 300 newcomers |
+|---|---|---|---|
+| Calls for the roster | 1,965 | 44,512 | 19,313 |
+| New connections | 3,788 | 41,639 | 10,121 |
+| Receipts a second during the dip | 522 | 47 | 77 |
+| The load's own p99 of lateness | 57 ms | 17 s | 1.9 s |
+| Verdict | Passed | Failed | Passed |
+
+## The heir that failed
+
+We guessed that a newcomer for each client would be as much traffic as before. But an old client downloaded over the connection that it had, and a newcomer dials gateways anew.
+The scene's gateways have files for about twice the clients in all, so connections were closed and dialled again. Handshakes took 36% of the load's CPU, and it sent its trades 17 s late.
+In `twice-no-roster` it was 51 s late, and had 10 s with no receipt.
+
+That heir asked for twenty times the old scene's calls, and a load that far behind measures the load. So it was replaced, and the product was not changed.
+**It is not known how much of that failure is the product's.** A crowd of newcomers as large as the grid deserves a run of its own, with the clients on other machines.
+
+## What a change of roster now costs
+
+Every member is refused once, fetches the change and splits again, all at the same moment. On links with a third of their rate, that stopped nearly all saving until the dip ended.
+The backlog was cleared within 10 s of that.
+
+`twice-no-roster` with 300 newcomers had 46% of its capacity in its worst 10 s, against a limit of 80%. Its load was 31 s late on those four cores, so that run is no verdict.
