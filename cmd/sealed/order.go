@@ -30,15 +30,14 @@ type submitCommand struct {
 
 func (c *submitCommand) Run(ctx context.Context) error {
 	return c.withBody(ctx, func(ctx context.Context, member *client.Member, body []byte) error {
-		order := client.Order{Reference: c.Ref, Typed: true, To: c.To, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }}
 		if c.Ref == "" {
-			return submitUnderNewKey(ctx, member, order)
+			return submitUnderNewKey(ctx, member, client.Order{To: c.To, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
 		}
 		outbox, err := c.outbox(member)
 		if err != nil {
 			return err
 		}
-		return printAnswer(outbox.SubmitOrRepeat(ctx, order))
+		return printAnswer(outbox.SubmitRequest(ctx, client.Request{Reference: c.Ref, To: c.To, Body: body}))
 	})
 }
 
@@ -104,7 +103,11 @@ type withdrawCommand struct {
 
 func (c *withdrawCommand) Run(ctx context.Context) error {
 	return c.withOutbox(ctx, func(ctx context.Context, outbox *client.Outbox) error {
+		// The SDK takes a spelling that is not bare only as an old reference, and otherwise refuses it with no effect.
 		receipt, err := outbox.Withdraw(ctx, c.Ref)
+		if bare, invalid := client.BareKey(c.Ref); errors.Is(err, code.Malformed) && invalid == nil && bare != c.Ref {
+			receipt, err = outbox.Withdraw(ctx, bare)
+		}
 		if err == nil {
 			fmt.Fprintln(os.Stderr, "The key is ended: it has no trade that binds, and never will.")
 		}
