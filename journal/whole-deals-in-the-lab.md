@@ -73,6 +73,7 @@ These are single runs on **four cores of a machine that others were loading**, w
 | Members of the lost office heard again within | | 32 s |
 
 Four of those calls are the look-ups and reads by which both parties rebuild a deal, one saves it, and the rest are the two proofs of the tip in each question.
+With no hearing, 200 real clients made 2,360 deals at **1.003 calls each**, with a median wait of 86 ms. That run had 20 million aged IDs, which took about 18 s to build.
 A member of a silent office waits out `office.Client.Wait`, which is 30 s, before it turns to another.
 
 ## What went wrong

@@ -102,17 +102,21 @@ func (h *hearing) follow(ctx context.Context, w *watcher) {
 		case <-ctx.Done():
 			return
 		}
+		now := time.Since(h.Start)
+		if w.owed <= 0 && now > h.Workload.Duration() {
+			<-room
+			return
+		}
 		next = time.Now().Add(pollEvery)
-		last := int64(time.Since(h.Start)) > h.over.Load()
+		last := int64(now) > h.over.Load()
 		err := h.poll(ctx, w)
 		<-room
 		if err != nil && ctx.Err() == nil {
 			w.site = (w.site + 1) % len(h.Offices)
 			h.record.FailedPoll(history.FailedPoll{Member: w.Member, Next: int32(w.site)}, err)
 		}
-		content := w.owed <= 0 && time.Since(h.Start) > h.Workload.Duration()
 		answered := err == nil || errors.Is(err, office.ErrBadInbox) // the check reports a false answer, and a repeat would not mend it
-		if content || last && answered {
+		if last && answered {
 			return
 		}
 	}
