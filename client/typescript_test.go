@@ -1,7 +1,7 @@
 //go:build typescript
 
-// The build tag typescript adds the tests of the second client. The gain was not measured. It is off because they
-// need Node, and `go test` should need only Go. `make test` turns it on. See journal/typescript.md.
+// The build tag typescript adds the tests of the second client. They need Node, and a plain `go test` should need
+// only Go. `make test` sets the tag. See journal/typescript.md.
 
 // These tests drive the client in clients/typescript, which must be built: run
 // `make test-typescript`. Here it meets the same liars as the Go client does.

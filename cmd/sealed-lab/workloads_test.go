@@ -14,8 +14,8 @@ import (
 	"tidewater.example/sealed/internal/lab/meter"
 )
 
-// -workloads checks safety at the real size of committee. The gain was not measured. It is off because each
-// cluster takes 16 cores and 30 GiB. `make test` turns it on. The journal has no entry on it; see docs/testing.md.
+// -workloads checks safety at the real size of committee. Each cluster takes 16 cores and 30 GiB, so a plain `go
+// test` leaves it out, and `make test` sets it. See docs/testing.md.
 var fullSize = flag.Bool("workloads", false, "play the fault workloads against 64 dealers and 64 standbys, which takes minutes")
 
 // -archives also puts packing, dropping and old reads under the faults. It is off because a second pass would not fit

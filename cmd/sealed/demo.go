@@ -11,12 +11,11 @@ type demoCommand struct {
 	Dealers int `placeholder:"N" help:"Seats on the committee. The default fits this machine."`
 	Nodes   int `placeholder:"N" help:"Ledger nodes. The default is two for each seat."`
 
-	// Stay leaves a live cluster to watch. The gain was not measured. It is off so that the demo ends and frees
-	// the machine. Turn it on to explore the console. The journal has no entry on it; see docs/monitoring.md.
+	// Stay leaves a live cluster on which to explore the console. Without it the demo ends and frees the machine. See
+	// docs/monitoring.md.
 	Stay bool `help:"Afterwards keep trading and handing over, for the console to show, until Ctrl-C."`
 
-	// NoBrowser keeps a window from opening. It is off because most who run this want to see the page. Turn it on
-	// in scripts, or to use another browser. Nothing was measured, and the journal has no entry on it.
+	// NoBrowser keeps a window from opening. Use it in scripts, or to open the page in another browser.
 	NoBrowser bool `help:"Do not open the console in a browser."`
 }
 

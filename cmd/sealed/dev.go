@@ -65,8 +65,7 @@ func (c *devUp) Run(ctx context.Context) error {
 type devStatus struct {
 	clusterFlag
 
-	// JSON gives output that a program can read: turn it on in scripts. It is off because the text is for people.
-	// It only changes the format, so nothing was measured, and the journal has no entry on it.
+	// JSON gives output that a program can read. Use it in scripts.
 	JSON bool `help:"Print JSON."`
 }
 

@@ -26,8 +26,7 @@ type officeFlags struct {
 	profileFlag
 	Timeout time.Duration `default:"30s" help:"How long to wait for the ledger, or for an office that is silent or behind."`
 
-	// JSON gives output that a program can read: turn it on in scripts. It is off because the text is for people.
-	// It only changes the format, so nothing was measured, and the journal has no entry on it.
+	// JSON gives output that a program can read. Use it in scripts.
 	JSON bool `help:"Print JSON lines."`
 }
 

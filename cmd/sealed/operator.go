@@ -51,8 +51,7 @@ type processFlags struct {
 	Address string `required:"" placeholder:"HOST:PORT" help:"Where others reach it."`
 	Listen  string `placeholder:"HOST:PORT" help:"Where it listens. The default is the port of its address."`
 
-	// Monitor turns on metrics and health checks. What they gain, why they are off and when to set it are at
-	// [config.Process]. The gain was not measured. See journal/bugs/75-idle-monitor-connections.md.
+	// Monitor turns on metrics and health checks. [config.Process] says when to set it.
 	Monitor string `placeholder:"HOST:PORT" help:"Where it serves metrics and health checks."`
 }
 
@@ -76,15 +75,15 @@ type operatorReset struct {
 	folderFlag
 	Config string `required:"" placeholder:"FILE" help:"The node's config file, or a copy of it."`
 
-	// Spare gives a node that lost its key file its vote back, even if the ledger has stopped. The gain was not
-	// measured. It is off because a reset on the node's own machine finds that file by itself. Give it on any
-	// other machine. See journal/bugs/42-a-lost-key-file-halts-the-ledger.md.
+	// Spare gives a node that lost its key file its vote back, even if the ledger has stopped. A reset on the node's
+	// own machine finds that file by itself, so give the flag only on another machine. See
+	// journal/bugs/42-a-lost-key-file-halts-the-ledger.md.
 	Spare string `placeholder:"FILE" help:"A copy of the file spare in the node's data folder, if that folder is on another machine."`
 	Out   string `placeholder:"FILE" help:"The file to make. The default is where the node looks: the name of its key file, and .reset."`
 
-	// LedgerTime lets a node be reset while the ledger is dated far ahead. The gain was not measured. It is off
-	// because too late a time prolongs the worth of a copy of the reset. Give it only when the node's log names
-	// one, and sealed status agrees. See journal/bugs/121-no-reset-on-a-ledger-dated-ahead.md.
+	// LedgerTime lets a node be reset while the ledger is dated far ahead. Give it only when the node's log names a
+	// time and sealed status agrees, because too late a time keeps a stolen copy of the reset useful for longer. See
+	// journal/bugs/121-no-reset-on-a-ledger-dated-ahead.md.
 	LedgerTime time.Time `placeholder:"TIME" help:"Count the expiry from this time, if sealed status shows that the ledger is dated far ahead."`
 	After      uint64    `placeholder:"N" help:"The node's generation on the ledger, if its log names one."`
 }

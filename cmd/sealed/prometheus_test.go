@@ -24,8 +24,7 @@ import (
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
-// -prometheus tries the shipped queries on a real server. The gain was not measured. It is off because it needs
-// that program. `make test-alerts` sets it. The journal has no entry on it.
+// -prometheus tries the shipped queries on a real server, so it needs that program. `make test-alerts` sets it.
 var withPrometheus = flag.Bool("prometheus", false, "run Prometheus against a cluster")
 
 // A prometheus is a server that scrapes a cluster every second, with the shipped rules.

@@ -26,9 +26,8 @@ var (
 	// journal/bugs/03-forwarded-addresses.md.
 	relaySeats = flag.Int("relay-seats", 0, "seats in the attack by forwarded addresses, of which as many lie as may; it takes a minute")
 
-	// -relay-passive tries the attack's weaker form, in which liars only pass bytes on. The gain was not measured.
-	// It is off because the stronger form is the test. Turn it on to tell the two apart. The journal has no entry
-	// on it.
+	// -relay-passive tries the attack's weaker form, in which liars only pass bytes on. The test plays the stronger
+	// form by default. Use the flag to learn whether a failure needs that form.
 	relayPassive = flag.Bool("relay-passive", false, "the liars' addresses merely lead to the victim, as a DNS name would")
 )
 

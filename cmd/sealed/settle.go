@@ -24,9 +24,8 @@ type streamFlags struct {
 	profileFlag
 	From uint64 `default:"1" placeholder:"POSITION" help:"The first position to print."`
 
-	// Follow yields each trade as it is saved, with no new run, and waits through outages. The gain was not
-	// measured. It is off because the command then never ends by itself. Turn it on for a standing feed. The
-	// journal has no entry on it; see docs/clients.md.
+	// Follow makes a standing feed: the command prints each trade as it is saved, waits through outages, and never
+	// ends by itself. See docs/clients.md.
 	Follow bool `help:"Keep printing trades as they are saved."`
 
 	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. --follow says so instead, and keeps trying."`

@@ -16,8 +16,8 @@ import (
 
 // In these tests liars sit on the requests for which a vote waits. All times are simulated.
 
-// -stall-seats plays the attacks at full size. The gain was not measured. It is off because the smallest committee
-// shows each sooner. Set it to 64 for figures. See journal/stalls.md.
+// -stall-seats plays the attacks at another size of committee. Set it to 64 for figures. The default is the smallest
+// committee, which shows each attack sooner. See journal/stalls.md.
 var stallSeats = flag.Int("stall-seats", 0, "the committee's size in the tests of stalling liars, if not the smallest at which each attack works")
 
 func stallSize(smallest int) quorum.Size { return quorum.Size(cmp.Or(*stallSeats, smallest)) }

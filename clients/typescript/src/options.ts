@@ -33,16 +33,17 @@ export interface Options {
    * Returns the texts of any rosters that have come since it was last called. It is called at most once a second while the
    * member makes calls, so that a member whose gateways are all gone can be told of others. openProfile sets it.
    */
-  // That spares a restart once all known gateways are gone. The gain was not measured. It is off because it needs a
-  // place to read from. Set it in any program that runs for long. See journal/bugs/120-a-running-member-kept-its-gateways.md.
+  // Set it in any program that runs for long, which otherwise needs a restart once all the gateways that it knows are
+  // gone. It has no default, because it needs a place to read from. See
+  // journal/bugs/120-a-running-member-kept-its-gateways.md.
   newRosters?: () => string[];
   /** How to reach a gateway, or undefined to leave it out. It is also asked about each gateway that a later roster adds. */
   route: (gateway: Listing) => Route | undefined;
   /** What onCheckpoint was last given: the latest committee, with its proof. The member sends trades to no older one. */
   checkpoint?: Bytes;
-  // Keeping the checkpoint stops a restarted member from being led back to an old committee, for about 22 KB written
-  // at each handover. The gain was not measured. It is off because it needs a place to write. Set it in any program
-  // that restarts; openProfile does. See journal/committee-proofs.md and journal/bugs/12-old-chain-shares.md.
+  // Keeping the checkpoint stops a restarted member from being led back to an old committee, and costs about 22 KB
+  // written at each handover. It has no default, because it needs a place to write. Set it in any program that
+  // restarts, as openProfile does. See journal/committee-proofs.md and journal/bugs/12-old-chain-shares.md.
   onCheckpoint?: (checkpoint: Bytes) => void;
   /**
    * Five times what a healthy ledger takes over a call. The default is 5 s. A call also goes to another gateway once it has

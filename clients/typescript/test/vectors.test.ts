@@ -170,8 +170,8 @@ for (const { name, pin, page, epoch, refusal } of pages.pages) {
 // A check takes a tenth of a second here, so this changes a sample, and `make test-typescript-every-byte` changes all.
 test("the bytes of a committee and its proof matter", () => {
   const { encoded } = verifier.latest;
-  // SEALED_EVERY_BYTE tries each byte, and not every 29th. The gain was not measured. It is off because it takes
-  // minutes. Set it after changing the verifier. The journal has no entry on it; see docs/testing.md.
+  // SEALED_EVERY_BYTE changes every byte in turn, in place of every 29th, which takes minutes. Set it after changing
+  // the verifier. See docs/testing.md.
   const stride = process.env.SEALED_EVERY_BYTE ? 1 : 29;
   for (let at = 0; at < encoded!.length; at += stride) {
     const changed = encoded!.with(at, encoded![at] ^ 1);

@@ -27,8 +27,8 @@ import (
 // ZIP-215 verifier that shares no point arithmetic with the product. That verifier is
 // the oracle, and not the verdicts published with the vectors, which follow other rules.
 
-// -every-size tries more batches. The gain was not measured. It is off because it is slower, and the short form
-// catches every planted bug. Turn it on after changing how batches are verified. See journal/arithmetic.md.
+// -every-size tries more batches. Use it after changing how batches are verified. The default form is faster, and
+// catches every planted bug. See journal/arithmetic.md.
 var everySize = flag.Bool("every-size", false, "check each edge case in batches of every size, and not of one size each")
 
 // batchSizes lie on both sides of the sizes at which the vector paths take over.

@@ -41,9 +41,8 @@ import (
 	"tidewater.example/sealed/internal/storage/member"
 )
 
-// -cost-table adds a third age, and the limits on memory and time. The gain was not measured. It is off because
-// those need a quiet machine. Turn it on to renew the table in docs/performance.md, as `make test-age` does. See
-// journal/committee-proofs.md.
+// -cost-table adds a third age, and the limits on memory and time, which need a quiet machine. Use it to renew the
+// table in docs/performance.md, as `make test-age` does. See journal/committee-proofs.md.
 var costTable = flag.Bool("cost-table", false, "measure all three ages, with the figures that need a quiet machine: memory and the time to check a receipt")
 
 const (

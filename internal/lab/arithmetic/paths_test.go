@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// -paths tests the paths that this processor would not choose. The gain was not measured. It is off because each
-// is a build and a run of its own. `make test` turns it on. See journal/arithmetic.md.
+// -paths tests the paths that this processor would not choose. Each is a build and a run of its own, so a plain `go
+// test` leaves them out, and `make test` sets it. See journal/arithmetic.md.
 var allPaths = flag.Bool("paths", false, "run the arithmetic's tests once on each path")
 
 const root = "../../.."

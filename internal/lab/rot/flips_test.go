@@ -24,8 +24,8 @@ import (
 )
 
 var (
-	// -matrix tries each of 16 kinds of file alone. The gain was not measured. It is off because its 102 trials
-	// took about three minutes. Turn it on after changing what a node keeps on disk. See journal/bit-flips.md.
+	// -matrix tries each of 16 kinds of file alone. Its 102 trials take about three minutes, so it is off by default.
+	// Use it after changing what a node keeps on disk. See journal/bit-flips.md.
 	fullMatrix = flag.Bool("matrix", false, "also flip each kind of file by itself, in a cluster of its own")
 	flipSeed   = flag.Uint64("flip-seed", 1, "chooses the bits to flip")
 )

@@ -6,9 +6,9 @@ import "time"
 
 // overlaid says that the runtime is that of overlay.sh, without which no disk is slow and no clock is wrong.
 //
-// The build tag overlaid so adds two kinds of fault to storms. The gain was not measured. It is off because it
-// needs a changed copy of Go's runtime, which is slow to build. Turn it on with `make storms-overlaid` after
-// changing timeouts or the use of clocks. The journal has no entry on it; see docs/search.md.
+// The build tag overlaid adds those two kinds of fault to storms. It is off because it needs a changed copy of Go's
+// runtime, which is slow to build. Turn it on with `make storms-overlaid` after changing timeouts or the use of
+// clocks. See journal/ci.md and docs/search.md.
 const overlaid = true
 
 // skewClock adds some nanoseconds to the wall clock of this goroutine, and of all that it starts.

@@ -30,13 +30,11 @@ var (
 	storms    = flag.Bool("storms", false, "draw plans of storms, whose liars follow no rules")
 	seatsFlag = flag.String("seats", "", "the sizes of committee that a seed draws from; 4,7,10, or 4,4,7 for storms")
 
-	// -reseed tries one attack under other keys and choices. The gain was not measured. It is off because a replay
-	// needs the plan's own seed. Turn it on when a failure seldom comes back. The journal has no entry on it; see
-	// docs/search.md.
+	// -reseed tries one attack under other keys and choices. Use it when a failure seldom comes back. Without it a
+	// plan runs under its own seed. See docs/search.md.
 	reseed = flag.Bool("reseed", false, "try the plan of -plan under each of the seeds")
 
-	// -keep saves the evidence of a failure that may not come back. The gain was not measured. It is off because
-	// it needs a folder. Set it in long searches. The journal has no entry on it; see docs/search.md.
+	// -keep saves the evidence of a failure that may not come back. Set it in long searches. See docs/search.md.
 	keep = flag.String("keep", "", "a folder for the story of each trial that breaks a promise")
 
 	// -burst reaches reserves and reads in lists, which single trades do not: one of 6,859 such trials found a
@@ -47,19 +45,17 @@ var (
 	timeLimit = flag.Duration("for", 0, "begin no trial after this long")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many trials run at once, each on one core")
 
-	// -until saves the rest of a search. The gain was not measured. It is off because a search should report every
-	// failure. Set it when one failure is enough. The journal has no entry on it.
+	// -until ends a search early. Set it when one failure is enough. By default a search reports every failure.
 	stopAt   = flag.String("until", "", "stop at the first failure of one of these checks, separated by commas, or of \"any\"")
 	planFlag = flag.String("plan", "", "try this plan, as a failure printed it, in place of seeds")
 	times    = flag.Int("times", 1, "how often to try each plan")
 
-	// -shrink cuts a failing plan down to what it needs. The gain was not measured. It is off because it runs the
-	// plan many times more. Turn it on to understand a failure. The journal has no entry on it; see
-	// docs/search.md.
+	// -shrink cuts a failing plan down to what it needs, by running it many times more. Use it to understand a
+	// failure. See docs/search.md.
 	shrinking = flag.Bool("shrink", false, "shrink each plan that fails")
 
-	// -story shows what led to a failure. The gain was not measured. It is off because it prints a lot. Set it
-	// when replaying one plan. The journal has no entry on it; see docs/search.md.
+	// -story shows what led to a failure. It prints a lot, so set it only when replaying one plan. See
+	// docs/search.md.
 	story = flag.String("story", "", "tell what happens: \"yes\", or also the logs of some processes, as in \"n3,g0\" or \"all\"")
 )
 

@@ -1,8 +1,8 @@
 //go:build show
 
-// The build tag show adds the demonstrations on real processes, of which one showed saving collapse under
-// overload. It is off because they want a whole machine for minutes. Turn it on, with `make show`, to renew the
-// figures in journal/reports/shown.md. Its gain was not measured. See journal/admission.md.
+// The build tag show adds the demonstrations on real processes, of which one showed saving collapse under overload.
+// They need a whole machine for minutes, so the tag is off by default. Run `make show` to renew the figures in
+// journal/reports/shown.md. See journal/admission.md.
 
 package show
 
@@ -39,8 +39,7 @@ import (
 var (
 	dealers = flag.Int("dealers", 64, "seats on the committee; there are twice as many nodes")
 
-	// -keep leaves logs to look at. The gain was not measured. It is off because clusters fill the disk. Set it to
-	// trace a failure. The journal has no entry on it.
+	// -keep leaves logs with which to trace a failure. By default clusters are deleted, because they fill the disk.
 	keep = flag.String("keep", "", "a folder in which to leave each cluster, with its logs")
 
 	programs string // the folder that holds sealed and sealed-lab

@@ -21,9 +21,9 @@ import (
 	"tidewater.example/sealed/internal/storage/member"
 )
 
-// -overloads runs the cases that first showed bugs 29, 30 and 63, with thousands of clients. The gain was not
-// measured. It is off because they take minutes and gigabytes. Turn it on after changing what a gateway admits.
-// See journal/bugs/30-late-blocks.md.
+// -overloads runs the cases that first showed bugs 29, 30 and 63, with thousands of clients. They take minutes and
+// gigabytes, so they are off by default. Run them after changing what a gateway admits. See
+// journal/bugs/30-late-blocks.md.
 var overloads = flag.Bool("overloads", false, "run the full forms of the tests of overload, which take minutes")
 
 // fullForm skips a test that only `make test-overloads` has time for.

@@ -14,8 +14,8 @@ import (
 // This file gives the world's blocks their manifests and columns, and its nodes a disk. It asks
 // the scheduler for them as package node does.
 
-// -link-seeds tries every kind of liar on every link. The gain was not measured. It is off because eight seeds
-// make 1,152 runs. `make test` sets it, in test-seeds. See journal/fetcher.md.
+// -link-seeds tries every kind of liar on every link. Eight seeds make 1,152 runs, so a plain `go test` leaves it
+// out, and `make test` sets it, in test-seeds. See journal/fetcher.md.
 var linkSeeds = flag.Uint64("link-seeds", 0, "seeds for each ledger, link and kind of liar in TestCatchingUpOverAnyLink; 0 tries one kind for each ledger and link")
 
 // contents is what each block lists.

@@ -23,8 +23,8 @@ const (
 
 // DetailedExit is a flag for a grammar to embed.
 type DetailedExit struct {
-	// Detailed lets a script retry only what can succeed. The gain was not measured. It is off because scripts
-	// test for exit code 1, which is documented for every failure. Set it in any that retries. See journal/consortium.md.
+	// Detailed lets a script retry only what can succeed, so set it in any script that retries. It is off by default
+	// because scripts test for exit code 1, which is documented for every failure. See journal/consortium.md.
 	Detailed bool `name:"detailed-exit" env:"SEALED_DETAILED_EXIT" help:"Exit with 75 if running the command again is safe and may succeed, and with 76 if it could save a trade twice."`
 }
 

@@ -1,7 +1,7 @@
 //go:build browser
 
-// The build tag browser adds the tests of the page itself. The gain was not measured. It is off because they need
-// Chromium. `make test` turns it on. The journal has no entry on it; see docs/testing.md.
+// The build tag browser adds the tests of the page itself, which need Chromium. `make test` sets it. See
+// docs/testing.md.
 
 package console
 
@@ -33,8 +33,8 @@ import (
 	"tidewater.example/sealed/internal/service/daemon"
 )
 
-// -screenshots shows faults of the page that no assertion does. The gain was not measured. It is off because
-// somebody has to look at them. Set it after changing the page. See journal/console.md.
+// -screenshots saves pictures in which to look for faults that no assertion shows. Set it after changing the page.
+// See journal/console.md.
 var screenshots = flag.String("screenshots", "", "a folder for pictures of each scene")
 
 // A page is the console in headless Chromium.

@@ -20,8 +20,7 @@ type narrator struct {
 func newNarrator(out io.Writer) narrator {
 	f, ok := out.(*os.File)
 
-	// NO_COLOR gives plain text, for a terminal or a reader that colour does not suit. It is off because colour
-	// helps most. Nothing was measured, and the journal has no entry on it.
+	// NO_COLOR gives plain text, for a terminal or a reader that colour does not suit.
 	return narrator{out: out, began: time.Now(), colour: ok && term.IsTerminal(int(f.Fd())) && os.Getenv("NO_COLOR") == ""}
 }
 

@@ -37,8 +37,8 @@ type Options struct {
 	Sites int
 
 	// OneRoster has every gateway and member read the authority's roster file, so that one file shows and sets the
-	// roster. Nothing was measured. It is off because each has its own in a deployment, and sharing hides what goes
-	// wrong with stale ones. `sealed dev up` turns it on. See journal/rosters-in-pieces.md.
+	// roster. `sealed dev up` turns it on. It is not the default, because each has its own file in a deployment, and
+	// sharing one hides what goes wrong with stale ones. See journal/rosters-in-pieces.md.
 	OneRoster bool
 
 	Archiving

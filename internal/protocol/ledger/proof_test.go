@@ -58,8 +58,8 @@ func TestCommitteeProofVectors(t *testing.T) {
 
 // freshAndStored returns the vectors that were just made, and those of the file that TypeScript checks too.
 func freshAndStored[T any](t *testing.T, path string, fresh T) []T {
-	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
-	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
+	// UPDATE_VECTORS=1 writes the vectors anew. Set it only after a deliberate change of format, since any other
+	// change should fail the test.
 	if os.Getenv("UPDATE_VECTORS") == "1" {
 		data, _ := json.MarshalIndent(fresh, "", "\t")
 		os.WriteFile(path, append(data, '\n'), 0o644)

@@ -48,8 +48,8 @@ type receiptVector struct {
 func TestReceiptVectors(t *testing.T) {
 	checkReceiptVectors(t, "testdata/receipts.json") // of the first form, as an earlier build wrote them
 	const keyed = "testdata/keyed-receipts.json"
-	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
-	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
+	// UPDATE_VECTORS=1 writes the vectors anew. Set it only after a deliberate change of format, since any other
+	// change should fail the test.
 	if os.Getenv("UPDATE_VECTORS") == "1" {
 		data, _ := json.MarshalIndent(makeVectors(t), "", "\t")
 		os.WriteFile(keyed, append(data, '\n'), 0o644)

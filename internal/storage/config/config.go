@@ -21,16 +21,15 @@ type Process struct {
 	Key     string `toml:"key" comment:"The file of this process's key, off the data disk. Back up a gateway's. Never back up a node's: the node replaces it in every round, so its folder must be writable."`
 	Listen  string `toml:"listen" comment:"The host:port to listen on. Others dial the address that the ledger lists for this key."`
 
-	// Monitor lets an operator watch the process, and restart it when it is unhealthy. The gain was not measured.
-	// It is off because it has no password. Set it in any deployment, on a private network. See
+	// Monitor lets an operator watch the process, and restart it when it is unhealthy. The port has no password, so
+	// none is opened by default. Set it in any deployment, on a private network. See
 	// journal/bugs/75-idle-monitor-connections.md.
 	Monitor  string `toml:"monitor,omitempty" comment:"The host:port of /metrics, /healthz and /readyz, and of /debug/pprof for callers on this machine. Optional."`
 	LogLevel string `toml:"log_level,omitempty" comment:"debug, info, warn or error. Logs go to standard error, as JSON lines. Optional."`
 
-	// Seeds are a way in once the nodes of genesis have been replaced. The gain was not measured. There are none
-	// by default, because genesis is enough until then, and a seed that 600 nodes share sends about 1 MB/s while
-	// the ledger is idle. Name a few once most nodes of genesis are gone. See journal/committee-proofs.md and
-	// journal/bugs/04-forsaken-winner.md.
+	// Seeds are a way in once the nodes of genesis have been replaced. Genesis is enough until then, so there are
+	// none by default. Name a few once most of those nodes are gone. A seed that 600 nodes share sends about 1 MB/s
+	// while the ledger is idle. See journal/committee-proofs.md and journal/bugs/04-forsaken-winner.md.
 	Seeds []string `toml:"seeds,omitempty" comment:"The host:port of a few running nodes, to start from if the nodes of genesis have been replaced. They are not trusted. Optional."`
 }
 
@@ -62,9 +61,9 @@ type Gateway struct {
 	Process
 	Roster string `toml:"roster" comment:"The list of members that the authority signed."`
 
-	// Browsers lets members trade from a web page, which cannot pin the gateway's key. The gain was not measured.
-	// It is off because it opens a second port, and needs a certificate whose forger would get members' tokens.
-	// Set it if members use browsers. See journal/typescript.md, "Reaching a gateway".
+	// Browsers lets members trade from a web page, which cannot pin the gateway's key. Set it if members use
+	// browsers. It is off by default because it opens a second port, and whoever forged its certificate would get
+	// members' tokens. See journal/typescript.md, "Reaching a gateway".
 	Browsers *Browsers `toml:"browsers,omitempty" comment:"A second listener, for members in a browser. Optional."`
 }
 

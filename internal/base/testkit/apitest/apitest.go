@@ -14,8 +14,8 @@ import (
 
 // wayVariable, if it is set to "frames" or "connect", has the tests take only that way.
 //
-// That saves the other way's run, and lets a benchmark take Connect. The gain was not measured. It is off because
-// both ways must be tested. Set it to trace a failure, or to compare the ways as journal/frames.md does.
+// By default the tests take both ways, and a benchmark does not take Connect. Set it to trace a failure, or to
+// compare the ways as journal/frames.md does.
 const wayVariable = "SEALED_TEST_WAY"
 
 // BothWays is for TestMain. It runs the tests with *overHTTP false, for frames, and in a second

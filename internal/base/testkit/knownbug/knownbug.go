@@ -27,8 +27,8 @@ import (
 const (
 	// modeVariable, if it is "fail", has each body run as an ordinary test.
 	//
-	// That shows the bug's own failure. The gain was not measured. It is off because open bugs would fail the
-	// build. Set it while fixing one. The journal has no entry on it; see docs/testing.md.
+	// Set it while fixing a bug, to see the bug's own failure. As a default it would let every open bug fail the
+	// build. See docs/testing.md.
 	modeVariable = "SEALED_KNOWN_BUGS"
 
 	// reportVariable names a file that gains a line for each test. Go prints nothing of a test that

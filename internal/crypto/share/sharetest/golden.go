@@ -15,8 +15,8 @@ func Golden[T any](t *testing.T, name string, vectors []T) (read []T) {
 	path := filepath.Join("testdata", name)
 	want, err := json.MarshalIndent(vectors, "", "\t")
 
-	// UPDATE_VECTORS=1 writes the vectors anew. It is off so that a change of format fails the test. Set it only
-	// after a deliberate one. Nothing was measured, and the journal has no entry on it.
+	// UPDATE_VECTORS=1 writes the vectors anew. Set it only after a deliberate change of format, since any other
+	// change should fail the test.
 	if want = append(want, '\n'); err == nil && os.Getenv("UPDATE_VECTORS") == "1" {
 		err = os.WriteFile(path, want, 0o644)
 	}
