@@ -49,7 +49,7 @@ At first only the call that opened a batch could cut that wait short. A review s
 
 ## What lost
 
-[A patch on e04b9395](prototypes/start-of-a-flood.patch) has a switch for each, and the script of a trial. The figures are receipts a second in the first 10 s, unscaled.
+[A patch](prototypes/start-of-a-flood.patch), tried on e04b9395, has a switch for each, and the script of a trial. The figures are receipts a second in the first 10 s, unscaled.
 
 | Tried | With it | Without, in the same rounds |
 |---|---|---|
