@@ -98,7 +98,7 @@ func TestCitedTestsExist(t *testing.T) {
 
 func TestEveryBugSaysWhoFoundIt(t *testing.T) {
 	for name, text := range files(t, ".md") {
-		if path.Dir(name) == "journal/bugs" && !bugFinder.MatchString(text) {
+		if isBug(name) && !bugFinder.MatchString(text) {
 			t.Errorf("%s needs a paragraph that begins with **Found by.** right after its status", name)
 		}
 	}
@@ -121,7 +121,7 @@ func TestOpenBugsAreListedAndTested(t *testing.T) {
 		}
 	}
 	for name, text := range documents {
-		if path.Dir(name) != "journal/bugs" {
+		if !isBug(name) {
 			continue
 		}
 		number, status := bugFile.FindStringSubmatch(name), bugStatus.FindAllStringSubmatch(text, -1)

@@ -3,6 +3,9 @@
 Why the system is as it is. Each entry gives a problem, the options that were tried, their figures and commits, and the guesses that proved wrong.
 Figures are as measured then, mostly on a shared machine; a path or a command in an entry is that of the present tree.
 
+To find a bug, use [the index of bugs by component](bugs/README.md). The code of designs that were tried and not kept is in [prototypes](prototypes). The first line of each
+patch names a commit to which it applies: check that commit out, and run `git apply` on a copy of the patch. An entry may name another commit, on which its figures were measured.
+
 | Entry | What it settles |
 |---|---|
 | **The ledger's own idea** | |
@@ -13,6 +16,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [one-rule](one-rule.md) | Forged refusals, hidden debts, faults in a repeated split, and readers that can be marked. |
 | [order-keys](order-keys.md) | Why the ledger judges every retry, and a save is one call. It replaces the mechanisms of [restored-outboxes](restored-outboxes.md), [fate-of-a-reference](fate-of-a-reference.md), [derived-ids](derived-ids.md) and [two-outboxes](two-outboxes.md). |
 | [keyed-form](keyed-form.md) | The bytes of version 4, how two forms of a trade live together, and what the new one costs. |
+| [member-upgrade](member-upgrade.md) | How a member's old references stay saved once across the change to order keys. |
 | **Ordering** | |
 | [slow-clocks](slow-clocks.md) | Why no protocol can keep a few slow clocks from dating receipts early beside f dead dealers. |
 | [engine-transport](engine-transport.md) | What to keep of CometBFT, and what to put around it. |
@@ -52,6 +56,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [cost-of-refusing](cost-of-refusing.md) | Where an overloaded gateway's CPU and link go, rations, and attacks on the design for overload. |
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
+| [scenes-with-no-roster](scenes-with-no-roster.md) | What became of the overload scenes whose clients had no roster, now that a save needs one. |
 | [turns-and-fallbacks](turns-and-fallbacks.md) | Why new calls wait for a busy gateway's CPU, and a second gateway decides whether a hedge is worth a handshake. |
 | [waits-in-sockets](waits-in-sockets.md) | Where an overload's CPU goes, and why a trade is refused for its own wait. |
 | [proofs-first](proofs-first.md) | Telling a burst from an overload, settling beside a slow gateway, and what each limiter of a gateway is worth. |
@@ -83,6 +88,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [simd](simd.md) | Eight points, or sixteen hashes, at a time. |
 | [one-trade](one-trade.md) | A controller's arithmetic: what each change gained, the losers, and the roofline. |
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
+| [whole-deals-in-the-lab](whole-deals-in-the-lab.md) | Measuring whole deals across several sites, and not only bare trades at one. |
 | [confirmations-in-lists](confirmations-in-lists.md) | Cheaper reads after a handover, and why they are not in. |
 | [costs-of-4e1e733](costs-of-4e1e733.md) | That commit's workloads on the grid, its costs by role, and other systems. |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since e4252846 cost the main job. |
@@ -108,6 +114,9 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [workloads-on-one-disk](workloads-on-one-disk.md) | Why `siege` failed in CI, and which workloads keep their files in memory. |
 | [checking](checking.md) | How each promise is checked, and the planted bugs that show that the checks can fail. |
 | [check-of-356b2db](check-of-356b2db.md) | The last independent check of the promises on CometBFT, with a verdict for each. |
+| [check-of-06bf5d8](check-of-06bf5d8.md) | The promise check with archives: three bugs, and no trade lost. |
+| [check-of-2cf393d](check-of-2cf393d.md) | All 57 scenes at 16 dealers and 47 at 64: three broken promises, and no trade lost. |
+| [check-of-2d24952](check-of-2d24952.md) | Twenty scenes at 64 dealers: nine broken promises, and no trade lost. |
 | [check-of-4e1e733](check-of-4e1e733.md) | All 57 scenes at 16 and at 64 dealers: no broken rule, and stalls when many nodes return at once. |
 | [check-of-653d9eb](check-of-653d9eb.md) | All 57 scenes at 16 and at 64 dealers: three missed limits of time, and cuts that leaked. |
 | [check-of-archives](check-of-archives.md) | Attacks on volumes, archives and snapshots: six faults, and what held. |
@@ -144,7 +153,7 @@ Figures are as measured then, mostly on a shared machine; a path or a command in
 | [bugs](bugs.md) | The earlier bugs that were found in code that had been thought finished, a line each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of the numbered bugs cost together, at the peak and under siege. |
 | [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
-| [bugs/](bugs) | The numbered bugs, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
+| [bugs/](bugs/README.md) | The numbered bugs by component, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
 | [outbox-queue](outbox-queue.md) | The outbox as one log: erasure by key, and one sync for an order in place of eight. |
 | [typescript-in-version-4](typescript-in-version-4.md) | The second client's order keys, and what it found in the first. |
