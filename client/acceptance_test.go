@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -156,7 +157,7 @@ func TestAnOfferOfANewKeyIsNotRefusedByAnOldRoster(t *testing.T) {
 	g, ctx := newGrid(t), within(t, ample)
 	_, o := g.start(g.install(1))
 	g.answers(o, body, 1, "")
-	outdated, offer := g.offerToAnn(time.Now().Add(time.Hour)), g.offerToAnn(time.Now().Add(time.Hour))
+	outdated, offer := g.offerToAnn(time.Now().Add(2*time.Hour)), g.offerToAnn(time.Now().Add(time.Hour))
 	g.replaceKeys("bob", newBob)
 	g.must(offer.Sign(client.NewKeys([32]byte{newBob})))
 	_, err := deal.Accept(ctx, o, offer)
@@ -254,5 +255,47 @@ func TestAFastClockCallsNoOpenOfferExpired(t *testing.T) {
 	}
 	if _, err := deal.Accept(ctx, outbox, g.offerToAnn(time.Now().Add(-6*time.Minute))); !errors.Is(err, deal.ErrExpiredOffer) {
 		t.Errorf("one that has expired gives %v", err)
+	}
+}
+
+func TestAWithdrawnAcceptanceNeverBinds(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	m, o := g.start(g.install(1))
+	r, err := g.offerToAnn(time.Now().Add(time.Hour)).Request(m, "buy-18")
+	g.must(err)
+	_, err = o.Add(ctx, r)
+	g.must(err)
+	_, err = m.Withdraw(ctx, "buy-18")
+	g.must(err)
+	if receipts, err := o.Flush(ctx); len(receipts) > 0 || !errors.Is(err, client.ErrEnded) {
+		t.Errorf("Flush gives %v, %v", receipts, err)
+	}
+}
+
+func TestASavedDealIsNotRefusedWhenItsMakerSignsItAgain(t *testing.T) {
+	t.Parallel()
+	for _, key := range []string{client.NewKey(), ""} {
+		g, ctx := newGrid(t), within(t, ample)
+		_, o := g.start(g.install(1))
+		var offer *deal.Offer
+		var first *client.Receipt
+		var used string
+		attempts := 0
+		repeatUntil(t, "an offer was accepted in time", func() bool {
+			if attempts++; key != "" {
+				used = fmt.Sprint(key, attempts)
+			}
+			var err error
+			offer = g.offerToAnn(time.Now().Add(2 * time.Second))
+			first, _, err = deal.AcceptUnder(ctx, o, offer, used)
+			return err == nil
+		})
+		g.replaceKeys("bob", newBob)
+		g.must(offer.Sign(client.NewKeys([32]byte{newBob})))
+		g.expireNow(offer)
+		if again, _, err := deal.AcceptUnder(ctx, o, offer, used); again == nil || again.ID != first.ID || errors.Is(err, deal.ErrExpiredOffer) {
+			t.Errorf("under %q the repeat gives %v", used, err)
+		}
 	}
 }

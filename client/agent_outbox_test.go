@@ -209,7 +209,7 @@ func TestAnAgentListsAnOrderWhoseKeyHasAnotherTradeAsFailed(t *testing.T) {
 	}
 }
 
-func TestAnAgentSavesAnOfferOnceUnderAnyKeysWithNoTime(t *testing.T) {
+func TestAnAgentAcceptsAnOfferUnderOneKey(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	call := g.serveAgent(g.install(1))
@@ -222,15 +222,72 @@ func TestAnAgentSavesAnOfferOnceUnderAnyKeysWithNoTime(t *testing.T) {
 		}
 	}
 	release := g.holdTrades()
-	for _, key := range []string{"first", "second", ""} {
-		accepts(key, "0", 202)
-	}
+	accepts("first", "0", 202)
+	accepts("second", "0", 422)
+	accepts("", "0", 422)
 	release()
-	accepts("first", "300", 200)
-	accepts("second", "300", 200)
-	accepts("", "300", 422)
-	if g.trades() != 1 {
-		t.Errorf("the offer has %d trades", g.trades())
+	for range 2 {
+		accepts("first", "300", 200)
+		accepts("second", "300", 422)
+	}
+}
+
+func TestAnAgentAcceptsOneOfferUnderAKey(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	for i, want := range []int{200, 422} { // each agent has a disk of its own
+		quote, err := json.Marshal(g.offerToAnn(time.Now().Add(time.Duration(i+1) * time.Hour)))
+		g.must(err)
+		if status := g.serveAgent(g.install(1))("POST /v1/deals?wait=300", "buy-17", quote, nil); status != want || g.trades() != 1 {
+			t.Errorf("quote %d gets %d, and the ledger has %d trades", i, status, g.trades())
+		}
+	}
+}
+
+func TestAFirstRequestThatTakesTwoAttemptsIsNoRepeat(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	call := g.serveAgent(g.install(1))
+	offer, err := json.Marshal(g.offerToAnn(time.Now().Add(time.Hour)))
+	g.must(err)
+	g.setBoth(vice{receipt: func([]byte) ([]byte, error) { return nil, client.ErrUnavailable }})
+	var mending sync.WaitGroup
+	defer mending.Wait()
+	mending.Go(func() {
+		repeatUntil(t, "an attempt failed", func() bool {
+			var listed agent.Outbox
+			call("GET /v1/outbox", "", nil, &listed)
+			return len(listed.Entries) > 0 && listed.Entries[0].Error != nil
+		})
+		g.setBoth(vice{})
+	})
+	if status := call("POST /v1/deals?wait=300", "", offer, nil); status != 200 || g.trades() != 1 {
+		t.Errorf("the acceptance gets %d", status)
+	}
+}
+
+func TestAnAgentFinishesWhatAnotherProgramLeavesLater(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	g.drained(g.serveAgent(profile))
+	g.leavePending(profile, false)
+	repeatUntil(t, "the order was saved", func() bool { return g.trades() == 1 })
+}
+
+func TestRemovingAFailedOrderThatMayBeSavedIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.order(g.install(1), "order", body)
+	g.replaceKeys("ann", newAnn)
+	call, release := g.serveAgent(g.install(newAnn)), g.holdTrades()
+	var entry agent.OutboxEntry
+	call("POST /v1/trades?to=bob&wait=0", "order", body, &entry)
+	release()
+	g.drained(call)
+	var problem agent.Problem
+	if status := call("DELETE /v1/outbox/"+entry.Ticket, "", nil, &problem); status != 422 || problem.Code != client.ErrLostKey || len(g.drained(call)) > 0 {
+		t.Errorf("the removal gets %d and %v", status, &problem)
 	}
 }
 

@@ -134,3 +134,25 @@ func TestAnAgentGivesNobodysWordForAnUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedListOfOldReferencesFailsNoQueuedOrder(t *testing.T) {
+	t.Parallel()
+	g, ctx := newEarlierGrid(t), within(t, ample)
+	g.rise()
+	profile := g.install(1)
+	m, o := g.start(profile)
+	_, err := m.Upgrade(ctx, client.UpgradeOptions{})
+	g.must(err)
+	_, err = o.Add(ctx, request("order"))
+	path := filepath.Join(profile, "old-references")
+	whole, unread := os.ReadFile(path)
+	g.must(err, unread, os.WriteFile(path, whole[:len(whole)-1], 0o600))
+	_, o = g.start(profile)
+	if _, err := o.Flush(ctx); client.CodeOf(err) != client.ErrDamaged {
+		t.Errorf("beside the damage Flush gives %v", err)
+	}
+	g.must(os.WriteFile(path, whole, 0o600))
+	if receipts, err := o.Flush(ctx); len(receipts) != 1 || err != nil {
+		t.Errorf("after the repair it gives %v, %v", receipts, err)
+	}
+}

@@ -24,17 +24,20 @@ type answer struct {
 // it would be saved months later, when a name is admitted or a date comes, and its owner has long traded by other means.
 var refusalCodes = []Code{
 	code.Malformed, code.TooLarge, code.UnknownMember, code.LostKey, code.TooEarly,
-	code.BadOffer, code.ExpiredOffer, code.ForeignOffer, code.Damaged,
+	code.BadOffer, code.ExpiredOffer, code.ForeignOffer,
 }
 
+// errBodyLost is the only damage that is an order's own. Any other is the profile's, and a backup mends it.
+var errBodyLost = code.Damaged.Errorf("the order's record in the outbox fails its checksum, so its trade may be saved or not; repeat it under the same key")
+
 // setupCodes say that this profile can save nothing until somebody mends it, admits its key or upgrades the ledger.
-var setupCodes = []Code{code.BadConfig, code.NeedsUpgrade, code.OldLedger, code.TooOld, code.UnknownMember}
+var setupCodes = []Code{code.BadConfig, code.Damaged, code.NeedsUpgrade, code.OldLedger, code.TooOld, code.UnknownMember}
 
 // IsRefusal reports whether an error with no receipt has taken its order out of an outbox, because waiting would not mend it.
 // A refusal claims nothing about the ledger, so the caller may mend the order and give the same key again.
 func IsRefusal(err error) bool {
 	_, pending := errors.AsType[*PendingError](err)
-	return !pending && slices.Contains(refusalCodes, code.Of(err))
+	return !pending && slices.Contains(refusalCodes, code.Of(err)) || errors.Is(err, errBodyLost)
 }
 
 // A disposal is what becomes of an entry after an attempt.
@@ -157,7 +160,7 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 	case e.Withdrawal:
 		a.receipt, a.err = e.withdraw(ctx, m)
 	case e.bodyLost:
-		a.err = code.Damaged.Errorf("the order's record in %s fails its checksum, so its trade may be saved or not; repeat it under the same key", o.where)
+		a.err = errBodyLost
 	default:
 		a.receipt, a.repeated, a.err = e.place(ctx, m, e.order(m))
 	}
@@ -176,6 +179,14 @@ func (e *entry) withdraw(ctx context.Context, m *Member) (*Receipt, error) {
 	if given := cmp.Or(e.Former, e.Reference); given != key {
 		if receipt, err := m.Withdraw(ctx, given); !errors.Is(err, code.Malformed) {
 			return receipt, err
+		}
+	}
+	if e.Offer != nil && key != e.Offer.Reference {
+		receipt, err := e.acceptedWithNoKey(ctx, m)
+		if err != nil && !errors.Is(err, code.LostKey) { // the key itself can be ended all the same
+			return receipt, err
+		} else if receipt != nil {
+			return receipt, code.Replayed.Errorf("the offer was accepted by trade %v, so that cannot be withdrawn", receipt.ID)
 		}
 	}
 	return m.Withdraw(ctx, key)

@@ -44,17 +44,23 @@ func (e *entry) serves(parties *[2]Address) bool {
 // order returns the Order that an entry stands for.
 func (e *entry) order(m *Member) Order {
 	order := Order{Reference: e.Reference, Typed: true, To: e.To, Address: e.Address}
+	var madeFor Address // in the latest call of Body, which for a new draft comes just before Check
 	order.Body = func(from, to Address) ([]byte, error) {
-		if e.Offer != nil && to.Sign != e.Offer.Key {
-			return nil, code.BadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", e.To)
-		}
+		madeFor = to
 		if !e.serves(&[2]Address{from, to}) {
 			return nil, code.Malformed.Errorf("the order was made for keys that one of its parties has replaced since, so it was not sent; submit it again under the same key")
 		}
 		return e.body, nil
 	}
+	// An offer is refused here and not in Body, which also judges a saved trade. So a refusal means that the key has none.
 	if e.Offer != nil {
-		order.Check = func(ctx context.Context) error { return e.Offer.checkOpen(ctx, m) }
+		order.Check = func(ctx context.Context) error {
+			err := e.Offer.checkOpen(ctx, m)
+			if err == nil && madeFor.Sign != e.Offer.Key {
+				err = code.BadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", e.To)
+			}
+			return err
+		}
 	}
 	return order
 }
@@ -66,7 +72,7 @@ func (e *entry) isHopeless(m *Member) bool {
 	if e.To == "" {
 		card, listed = r.ByKey(e.Address.Sign)
 	}
-	if !listed || card.Retired() {
+	if !listed || card.Retired() || e.Offer != nil && e.Offer.Key != card.Sign {
 		return true
 	}
 	body, err := e.order(m).Body(m.Address(), card.Address)

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -14,7 +16,7 @@ type Acceptance struct {
 	Key       PublicKey `json:"key"`       // that signed it, which the counterparty must hold
 	Taker     string    `json:"taker"`     // the only member that may accept it
 	Deadline  time.Time `json:"deadline"`  // from which no block can accept it
-	Reference string    `json:"reference"` // under which it is accepted by a caller with no dated key
+	Reference string    `json:"reference"` // under which it is accepted by a caller with no key; it ends in Key
 }
 
 // checkOpen runs before a new draft is sent. Place returns its refusal only once it has then found the key's slot empty.
@@ -50,30 +52,48 @@ func (e *entry) place(ctx context.Context, m *Member, order Order) (_ *Receipt, 
 			return receipt, receipt != nil, err
 		}
 	}
-	receipt, repeated, err := m.Place(ctx, order)
-	err = e.judge(receipt, err)
-	if e == nil || e.Offer == nil || !errors.Is(err, code.ExpiredOffer) && !errors.Is(err, code.BadOffer) {
-		return receipt, repeated, err
+	if e == nil || e.Offer == nil {
+		return m.Place(ctx, order)
 	}
-	// The slot is empty and the offer's key is not in force, so nothing can be saved. If it has expired too, that is the final word.
-	if errors.Is(err, code.BadOffer) {
-		if closed := e.Offer.checkOpen(ctx, m); errors.Is(closed, code.ExpiredOffer) {
-			err = closed
+	// Every earlier build accepted under the offer's own key. A dated key is spared that look-up until it would be refused.
+	if _, dated, _ := KeyTime(e.Reference); !dated && e.Reference != e.Offer.Reference {
+		if earlier, err := e.acceptedWithNoKey(ctx, m); earlier != nil || err != nil {
+			return earlier, earlier != nil, err
 		}
 	}
-	if e.Reference == e.Offer.Reference {
-		return receipt, repeated, err
-	}
-	// A caller with no dated key may have accepted the offer in time, and then the deal stands.
-	order.Reference = e.Offer.Reference
-	earlier, unfound := m.Outcome(ctx, order)
-	switch {
-	case e.judge(earlier, unfound) == nil:
-		return earlier, true, nil
-	case earlier == nil && !errors.Is(unfound, code.UnknownID) && !IsRefusal(unfound):
-		return nil, false, unfound
+	receipt, repeated, err := m.Place(ctx, order)
+	err = e.judge(receipt, err)
+	if errors.Is(err, code.ExpiredOffer) || errors.Is(err, code.BadOffer) {
+		if earlier, unknown := e.acceptedWithNoKey(ctx, m); earlier != nil || unknown != nil {
+			return earlier, earlier != nil, unknown
+		}
 	}
 	return receipt, repeated, err
+}
+
+// acceptedWithNoKey returns the receipt of a timely acceptance under the offer's own key, or nothing if there is provably none.
+// The maker may have signed the same offer with each key that it has had, and each signature has its own Reference.
+func (e *entry) acceptedWithNoKey(ctx context.Context, m *Member) (*Receipt, error) {
+	prefix := strings.TrimSuffix(e.Offer.Reference, e.Offer.Key.String())
+	references := []string{e.Offer.Reference}
+	for _, maker := range m.ledger.Roster().AddressesOf(e.To) {
+		if maker.Sign != e.Offer.Key {
+			references = append(references, prefix+maker.Sign.String())
+		}
+	}
+	for _, reference := range references {
+		order := e.order(m)
+		order.Reference = reference
+		receipt, err := m.Outcome(ctx, order)
+		binds := receipt != nil && (err == nil || errors.Is(err, code.Replayed)) // another signature makes another body
+		switch {
+		case binds && receipt.Time.Before(e.Offer.Deadline):
+			return receipt, nil
+		case !binds && !errors.Is(err, code.UnknownID) && !errors.Is(err, code.Ended):
+			return receipt, fmt.Errorf("%w; so it is unknown whether this offer was accepted before", err)
+		}
+	}
+	return nil, nil
 }
 
 // judge returns the error of Place, or ErrExpiredOffer for an acceptance that was saved too late.

@@ -1,6 +1,7 @@
 package deal
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -134,7 +135,7 @@ func checkOpen(deadline, now time.Time) error {
 	return nil
 }
 
-// Reference returns the key under which an offer is accepted by a caller that has no dated one.
+// Reference returns the key under which an offer is accepted by a caller that has none of its own.
 func (o *Offer) Reference() string {
 	return fmt.Sprint("sealed/accept/", offered(o.Kind, o.Deal, o.Deadline()), "/", o.Key)
 }
@@ -152,27 +153,12 @@ func (o *Offer) Request(m *client.Member, key string) (client.Request, error) {
 	if card, ok := m.Ledger().Roster().ByKey(m.Address().Sign); ok && card.Name != o.Taker() {
 		return client.Request{}, ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), card.Name)
 	}
-	key, err = o.acceptanceKey(key)
+	key, err = client.BareKey(cmp.Or(key, o.Reference()))
 	if err != nil {
 		return client.Request{}, err
 	}
 	terms := &client.Acceptance{Kind: string(o.Kind), Key: o.Key, Taker: o.Taker(), Deadline: o.Deadline(), Reference: o.Reference()}
 	return client.Request{Reference: key, To: o.Maker, Body: body, Offer: terms}, nil
-}
-
-// acceptanceKey returns a caller's key if that is dated, and otherwise the offer's Reference.
-func (o *Offer) acceptanceKey(given string) (string, error) {
-	if given == "" {
-		return o.Reference(), nil
-	}
-	key, err := client.BareKey(given)
-	if err != nil {
-		return "", err
-	}
-	if _, dated, _ := client.KeyTime(key); !dated { // BareKey has checked it
-		return o.Reference(), nil
-	}
-	return key, nil
 }
 
 // Accept saves an offer, of either kind, for the member whose outbox this is. With no error, the offer
@@ -196,9 +182,9 @@ func ErrAcceptedBefore(first *client.Receipt) error {
 
 // AcceptUnder is Accept under a key, such as [client.Member.NewKey] returns. A repeat gets the first receipt with no error.
 //
-// A dated key costs the ledger less than any other, so a busy program should use one, and must give the same in every attempt.
-// Under two dated keys an offer is saved twice, though its deal counts once, and ErrExpiredOffer speaks only for the key that it
-// answers. A key with no time is replaced by the offer's Reference.
+// The key names this one acceptance, so another offer under it is client.ErrReplayed, and [client.Outbox.Withdraw] ends it.
+// Give the same key in every attempt. Under two keys an offer is saved twice, though its deal counts once, and ErrExpiredOffer
+// does not know of the other key. A dated key costs the ledger least. An empty one stands for the offer's Reference.
 func AcceptUnder(ctx context.Context, outbox *client.Outbox, o *Offer, key string) (_ *client.Receipt, repeated bool, _ error) {
 	request, err := o.Request(outbox.Member(), key)
 	if err != nil {

@@ -57,7 +57,9 @@ It keeps its schedule ([agent.md](agent.md)) and has no files for requests. Its 
 
 `DELETE` answers 409 while a withdrawal waits for the ledger, and not 202. Programs that were written for earlier builds take any 2xx there for "never saved". For the same reason a withdrawal that ends while nobody waits stays in the list, where an entry that vanishes means "saved".
 
-**A weaker promise.** The agent used to tell the first request that accepted an offer from one under another key, which got `replayed`. That took a file for each acceptance and the key inside the trade's ID. Both now get the receipt, and `Idempotent-Replayed` tells a later one. The deal counts once either way.
+**Which key an acceptance is saved under.** The first design saved it under the offer's own reference unless the caller's key was dated. A tester then bound two deals under the one key `buy-17`, by
+retrying with a fresh quote, and withdrew a key whose acceptance was saved afterwards. The ledger can hold only one of two rules: one offer for a key, or one key for an offer. Losing the first doubles a deal, and losing the second only
+saves a trade that counts for nothing. So the caller's key goes to the ledger, and the agent keeps the second rule in a file, as before, for keys with no time. Dated keys leave no file, and do without it.
 
 ## An offer whose key has no time
 
@@ -75,6 +77,8 @@ The third is kept. `deal.ProposeOnce` and `sealed deal offer --ref` are new, so 
 - An order whose counterparty had replaced its keys kept the mended order from its key, though it could never be sent. An old test showed that. Such an entry is now refused first.
 - A body that varies from call to call was saved, and its caller was then told `replayed` about its own trade. An old test showed that too.
 - An erasure that had waited for the lock finished after its call had returned, and made a deleted folder's file again. A test's clean-up failed once in 20 runs for that. An erasure now makes no file.
+- `damaged` was taken for a refusal, so a list of old references that was unreadable for two seconds failed every queued order. A tester showed that. Only an order's own record fails it now.
+- An offer of a replaced key was refused in the order's `Body`, which also judges a saved trade, so a saved deal could be called expired. The refusal is in `Check` now, which runs only for an empty slot.
 
 ## Limits
 

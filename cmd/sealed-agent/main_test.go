@@ -83,11 +83,10 @@ func dealAndCancel(t *testing.T, c *devnet.Cluster) {
 
 	offer := maker.call(200, "POST /v1/offers", client.NewKey(), terms("m3", ""))
 	accepted := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals?wait=300", "first", offer))
-	if p := taker.refuses(422, "replayed", "POST /v1/deals", "", offer); p.SavedAs == nil || *p.SavedAs != accepted.ID {
-		t.Errorf("a second acceptance does not name the first: %+v", p)
-	}
-	if again := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals", "second", offer)); again.ID != accepted.ID {
-		t.Error("a second key has saved the offer again")
+	for _, key := range []string{"", "second", "second"} {
+		if p := taker.refuses(422, "replayed", "POST /v1/deals", key, offer); p.SavedAs == nil || *p.SavedAs != accepted.ID {
+			t.Errorf("a second acceptance does not name the first: %+v", p)
+		}
 	}
 	trade := fmt.Sprint(" /v1/trades/", accepted.ID)
 	if r := decode[deal.Record](t, maker.call(200, "GET"+trade+"/record", "", "")); r.Deal == nil || r.Deal.Buyer != "m2" {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type Agent struct {
 	answers  answers
 	upgrader upgrader
 	unlock   func()
+
+	accepting sync.Map // the key of each request that is accepting an offer now, by the offer's reference
 }
 
 // Open loads a profile, and makes its token if there is none. It needs no network.
@@ -121,9 +124,8 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	stop := a.queue.start()
 	defer stop()
-	if !a.resume(ctx) {
-		background.Go(func() { a.keepResuming(ctx) })
-	}
+	a.resume(ctx, 0)
+	background.Go(func() { a.keepResuming(ctx) })
 	server := &http.Server{
 		Handler: a.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: callTimeout, MaxHeaderBytes: 16 << 10,
@@ -143,27 +145,25 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-// resume takes up what waits in the outbox, and reports whether it could.
-func (a *Agent) resume(ctx context.Context) bool {
+// resumeEvery is how often the agent looks for orders that other programs have left in the outbox.
+const resumeEvery = 5 * time.Second
+
+// resume takes up the entries that have waited in the outbox for some time. A younger one's own program is likely to be sending it.
+// If the outbox is locked or unreadable, the agent still serves reads and repeats, and each new order reports the cause.
+func (a *Agent) resume(ctx context.Context, age time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, leastLookup)
 	defer cancel()
-	_, err := a.entries(ctx)
-	if err != nil {
-		a.options.Log.Warn("the outbox cannot be read, and is tried again", "error", err)
-	}
-	return err == nil
+	entries, _ := a.outbox.List(ctx) // it is tried again
+	a.queue.adopt(slices.DeleteFunc(entries, func(q client.Queued) bool { return time.Since(q.QueuedAt).Abs() < age }))
 }
 
-// keepResuming lets the agent serve reads and repeats while its outbox is locked, or its disk is full.
 func (a *Agent) keepResuming(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(firstAttemptTimeout):
-		}
-		if a.resume(ctx) {
-			return
+		case <-time.After(resumeEvery):
+			a.resume(ctx, resumeEvery)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type answers struct {
 type answer struct {
 	Request string      `json:"request"`         // a fingerprint; empty once the offer's terms are erased
 	Offer   *deal.Offer `json:"offer,omitempty"` // then with no more of them than the nonce and the expiry
+
+	Reference string `json:"reference,omitempty"` // of the offer that an earlier build accepted under the key
 }
 
 func answerName(operation, key string) string { return fingerprint([]string{operation, key}) }

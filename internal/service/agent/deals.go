@@ -141,31 +141,3 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 	})
 	return &reply[*deal.Offer]{offer}, err
 }
-
-type acceptInput struct {
-	Key string `header:"Idempotency-Key" doc:"A dated key costs the ledger least, and must be the same in every attempt. Under any other key, or none, the offer itself names the order."`
-	Waiting
-	RawBody []byte
-}
-
-// accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
-func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
-	request, err := acceptanceOf(a.member, in.RawBody, in.Key)
-	if err != nil {
-		return nil, err
-	}
-	out, err := a.place(ctx, request, in.until())
-	if err == nil && out.Replayed && in.Key == "" {
-		receipt := out.Body.(*client.Receipt)
-		return nil, problemWith(receipt, deal.ErrAcceptedBefore(receipt))
-	}
-	return out, err
-}
-
-func acceptanceOf(m *client.Member, offerJSON []byte, key string) (client.Request, error) {
-	offer, err := deal.ParseOffer(offerJSON)
-	if err != nil {
-		return client.Request{}, err
-	}
-	return offer.Request(m, key)
-}

@@ -27,7 +27,7 @@ const (
 // An OutboxEntry describes a request that has no receipt.
 type OutboxEntry struct {
 	Ticket   string    `json:"ticket" doc:"Names the entry, for withdrawing it."`
-	Key      string    `json:"key" doc:"The order's key. An offer that is accepted with no dated key has one that follows from the offer."`
+	Key      string    `json:"key" doc:"The order's key. An offer that is accepted with none has one that follows from the offer."`
 	Kind     string    `json:"kind" doc:"trade, withdrawal, or the kind of the offer that it accepts: deal or cancel."`
 	To       string    `json:"to"`
 	QueuedAt time.Time `json:"queued_at"`
@@ -133,13 +133,19 @@ func (a *Agent) entryOf(ctx context.Context, ticket string) (client.Queued, erro
 	return entries[i], nil
 }
 
-// removeFailed gives the outcome of a withdrawal that has finished while nobody waited. For any other entry it claims nothing.
+// removeFailed gives the outcome of a withdrawal that has finished while nobody waited. For any other entry it succeeds
+// only if the failure showed the order to be unsaved, since the caller may take success for a withdrawal.
 func (a *Agent) removeFailed(ctx context.Context, entry client.Queued) error {
 	if err := a.outbox.Discard(ctx, entry.Key); err != nil {
 		return err
 	}
 	if entry.Withdrawal && entry.Failure.Code != client.ErrEnded {
 		return notWithdrawn(a.describe(entry).Error)
+	}
+	if slices.Contains([]client.Code{client.ErrLostKey, client.ErrDamaged, client.ErrWrittenOff}, entry.Failure.Code) {
+		p := a.describe(entry).Error
+		p.Message = "the entry is removed, but its order may be saved: " + p.Message
+		return p
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type result struct {
 	receipt  *client.Receipt
 	repeated bool
 	err      error
+
+	retried bool // an earlier attempt of the job had no answer, and may have saved the trade
 }
 
 // A queue decides when the entries of the outbox are sent, and tells callers the results. It stores nothing itself.

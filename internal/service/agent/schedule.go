@@ -165,6 +165,7 @@ func (q *queue) noteResult(j *job, r result) {
 			q.log.Info("the ledger is saving again", "queued", len(q.backlog))
 		}
 		q.failures, q.served, q.blockage = 0, true, nil
+		r.retried = j.setback != nil
 		q.finish(j, r)
 	case errors.Is(r.err, client.ErrNotQueued):
 		q.finish(j, r)
@@ -200,6 +201,5 @@ func (q *queue) noteSetback(j *job, setback error) {
 
 // blocks reports whether an error says that the profile can save nothing until somebody mends it.
 func blocks(err error) bool {
-	c := client.CodeOf(err)
-	return c == client.ErrBadConfig || c == client.ErrNeedsUpgrade || c == client.ErrTooOld
+	return slices.Contains([]client.Code{client.ErrBadConfig, client.ErrDamaged, client.ErrNeedsUpgrade, client.ErrTooOld}, client.CodeOf(err))
 }

@@ -83,6 +83,7 @@ const leastLookup = 3 * time.Second
 
 // place queues a request, and returns its receipt, or its entry if it still waits at the end of the caller's wait.
 func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*outcome, error) {
+	began := time.Now()
 	if err := a.checkBlockage(ctx, r); err != nil {
 		return nil, err
 	}
@@ -103,8 +104,17 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		case result.err != nil:
 			a.discard(ctx, entry.Key)
 		}
-		return outcomeOf(*result)
+		answer := *result
+		answer.repeated = answer.repeated && (!answer.retried || a.savedBefore(answer.receipt, began))
+		return outcomeOf(answer)
 	}
+}
+
+// savedBefore reports whether a trade's block is clearly older than a moment of this machine's clock.
+func (a *Agent) savedBefore(receipt *client.Receipt, moment time.Time) bool {
+	const slack = 2 * time.Second // between the clocks
+	now, _ := a.member.Clock()
+	return now.Sub(receipt.Time) > time.Since(moment)+slack
 }
 
 func (a *Agent) add(ctx context.Context, r client.Request) (client.Queued, error) {
@@ -176,7 +186,7 @@ func (a *Agent) lookUpOr(ctx context.Context, r client.Request, refusal error) (
 	if receipt == nil {
 		return nil, refusal
 	}
-	return outcomeOf(result{receipt, true, err})
+	return outcomeOf(result{receipt: receipt, repeated: true, err: err})
 }
 
 func outcomeOf(r result) (*outcome, error) {

@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+)
+
+type acceptInput struct {
+	Key string `header:"Idempotency-Key" doc:"Your name for this one acceptance, best a dated one. With none, the offer itself names the order."`
+	Waiting
+	RawBody []byte
+}
+
+// An acceptor is the record, in agent/keys, of the request that accepts an offer with no dated key. The ledger gives a key one
+// offer, and only this record gives an offer one key. If it is lost, a second key saves a second trade, and the deal still counts once.
+type acceptor struct {
+	Key   string `json:"key"`             // the caller's, or empty
+	Under string `json:"under,omitempty"` // the order's; empty in the records of earlier builds, which used the offer's reference
+}
+
+var errBeingAccepted = client.ErrReplayed.Errorf("another request is accepting this offer, which counts once; repeat that one for the outcome")
+
+// accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
+func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
+	until := in.until()
+	request, err := acceptanceOf(a.member, in.RawBody, in.Key)
+	if err != nil {
+		return nil, err
+	}
+	key := bareOf(in.Key)
+	if other, busy := a.accepting.LoadOrStore(request.Offer.Reference, key); !busy {
+		defer a.accepting.Delete(request.Offer.Reference)
+	} else if other != key {
+		return nil, errBeingAccepted
+	}
+	request.Reference, err = a.claim(ctx, request, key)
+	if err != nil {
+		return nil, err
+	}
+	out, err := a.place(ctx, request, until)
+	if err == nil && out.Replayed && key == "" {
+		receipt := out.Body.(*client.Receipt)
+		return nil, problemWith(receipt, deal.ErrAcceptedBefore(receipt))
+	}
+	return out, err
+}
+
+func acceptanceOf(m *client.Member, offerJSON []byte, key string) (client.Request, error) {
+	offer, err := deal.ParseOffer(offerJSON)
+	if err != nil {
+		return client.Request{}, err
+	}
+	return offer.Request(m, key)
+}
+
+// claim returns the key under which a caller's acceptance is saved, unless another request has accepted the offer or is doing so.
+func (a *Agent) claim(ctx context.Context, r client.Request, key string) (under string, _ error) {
+	name := answerName("acceptor", r.Offer.Reference)
+	var first acceptor
+	claimed := a.answers.read(name, &first) == nil // a record that is damaged counts as lost
+	earlier := r
+	earlier.Reference = cmp.Or(first.Under, r.Offer.Reference)
+	if claimed && bareOf(first.Key) == key {
+		return earlier.Reference, nil
+	}
+	if claimed {
+		if err := a.checkLapsed(ctx, earlier); err != nil {
+			return "", err
+		}
+	}
+	if err := a.checkEarlierUse(ctx, r, key); err != nil {
+		return "", err
+	}
+	if _, dated, _ := client.KeyTime(key); !dated {
+		_ = a.answers.replace(name, acceptor{Key: key, Under: r.Reference}) // the outbox reports a disk that takes nothing
+	}
+	return r.Reference, nil
+}
+
+// checkLapsed refuses an offer if its earlier acceptance waits in the outbox, or has taken effect.
+func (a *Agent) checkLapsed(ctx context.Context, earlier client.Request) error {
+	if a.waits(ctx, earlier.Reference) {
+		return errBeingAccepted
+	}
+	receipt, err := a.lookUpRequest(ctx, earlier)
+	switch {
+	case err == nil:
+		return problemWith(receipt, deal.ErrAcceptedBefore(receipt))
+	case receipt != nil && !errors.Is(err, client.ErrWrittenOff), errors.Is(err, client.ErrUnknownID), errors.Is(err, client.ErrTooEarly):
+		return nil
+	}
+	return err
+}
+
+// checkEarlierUse refuses a key under which an earlier build accepted another offer. The ledger knows that trade only by the offer's reference.
+func (a *Agent) checkEarlierUse(ctx context.Context, r client.Request, key string) error {
+	var used answer
+	if _, err := a.answers.find("accept", key, &used); err != nil || used.Reference == "" || used.Reference == r.Offer.Reference {
+		return nil
+	}
+	if a.waits(ctx, used.Reference) {
+		return errKeyTaken(key)
+	}
+	r.Reference = used.Reference
+	receipt, err := a.lookUpRequest(ctx, r)
+	switch {
+	case errors.Is(err, client.ErrUnknownID), errors.Is(err, client.ErrEnded):
+		return nil
+	case receipt != nil:
+		return problemWith(receipt, errKeyTaken(key))
+	}
+	return err
+}
+
+func (a *Agent) waits(ctx context.Context, key string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	entry, found, _ := a.outbox.Find(ctx, key) // the ledger is asked next
+	return found && entry.Failure == nil
+}
