@@ -3,7 +3,6 @@ package custody
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,6 +33,7 @@ func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 	var tended time.Time
 	var sitting uint64
 	var failing bool
+	former := make(formerFolders)
 	for ok := true; ok; ok = follow.Sleep(ctx, mendEvery/2) {
 		if host.Sitting() == sitting && time.Since(tended) < tendEvery {
 			continue
@@ -45,8 +45,9 @@ func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 			if soon {
 				tended = time.Time{}
 			}
-			return errors.Join(err, k.eraseInFormerFolders(sitting))
+			return err
 		})
+		err = errors.Join(err, k.eraseInFormerFolders(former, sitting))
 		if err != nil && !failing {
 			k.Log.Error("could not erase the secrets where the key file or the data folder lay before; shred them by hand", "error", err)
 		}
@@ -71,13 +72,18 @@ func (k *Keeper) dataTrail() trail {
 	return trail{k.Key + "." + FoldersName, dir}
 }
 
+// readTrail returns at least one place, which is empty if the file cannot be read.
+func readTrail(path string) ([]string, error) {
+	record, err := disk.Read(disk.OS, path)
+	return strings.Split(string(record), "\x00"), err
+}
+
 // update durably puts the present place first, and returns the others. A file that is lost is begun again.
 func (t trail) update() (former []string, err error) {
-	record, err := disk.Read(disk.OS, t.path)
+	noted, err := readTrail(t.path)
 	if err != nil && !keyring.Gone(err) && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	noted := strings.Split(string(record), "\x00")
 	for _, place := range noted {
 		if place != t.present && place != "" && len(former)+1 < maxPlaces {
 			former = append(former, place)
@@ -99,22 +105,3 @@ func (k *Keeper) eraseLeftTwins(sitting uint64) (soon bool, err error) {
 	return soon, err
 }
 
-// noteDataFolder comes before any secret is written to the data folder, which may be one that was named by mistake.
-func (k *Keeper) noteDataFolder() error {
-	if _, err := k.dataTrail().update(); err != nil {
-		return fmt.Errorf("noting the data folder beside the key: %w", err)
-	}
-	return nil
-}
-
-func (k *Keeper) eraseInFormerFolders(sitting uint64) (err error) {
-	folders, _ := k.dataTrail().update() // the node's other writes report such a disk
-	for _, former := range folders {
-		erased, failure := keyring.EraseIn(former, k.place(), k.Genesis.ID(), k.ID, sitting)
-		if erased {
-			k.Log.Warn("erased old secrets in a folder that was once this node's dir; remove that folder if you no longer need it", "folder", former)
-		}
-		err = errors.Join(err, failure)
-	}
-	return err
-}

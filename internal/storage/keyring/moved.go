@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -49,7 +50,10 @@ func EraseTwinsBeside(former string, now Place, ledger digest.Hash, id sign.Publ
 // EraseIn overwrites a node's secrets in a folder that was once its data folder, if their epochs are before sitting.
 // It leaves later ones, since that folder may be the true one and the present one a mistake. It removes no
 // file, since a copy of the node may be at work there, and it leaves alone a folder that has another node's secrets.
-func EraseIn(former string, now Place, ledger digest.Hash, id sign.PublicKey, sitting uint64) (erased bool, err error) {
+//
+// It erases only if lastKey, the key file with which that folder was last used, is the node's present one. Otherwise this node may
+// be a copy, and the folder the original's, whose ledger has not moved on. It then fails if it finds old secrets there.
+func EraseIn(former, lastKey string, now Place, ledger digest.Hash, id sign.PublicKey, sitting uint64) (erased bool, err error) {
 	fsys := now.FS
 	names, err := fsys.List(former)
 	if errors.Is(err, fs.ErrNotExist) || sameFile(former, now.Dir) {
@@ -70,6 +74,9 @@ func EraseIn(former string, now Place, ledger digest.Hash, id sign.PublicKey, si
 	for _, path := range old {
 		if state := disk.Verify(fsys, path); errors.Is(state, disk.ErrBlank) || errors.Is(state, fs.ErrNotExist) {
 			continue
+		}
+		if !sameFile(lastKey, now.KeyFile) {
+			return false, fmt.Errorf("%s has old secrets, and was last used with another key file, so it is left in case this node is a copy", former)
 		}
 		failure := disk.Erase(fsys, path)
 		erased, err = erased || failure == nil, errors.Join(err, failure)

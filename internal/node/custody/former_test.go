@@ -1,0 +1,72 @@
+package custody
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/sealed/internal/protocol/handover"
+	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/keyring"
+)
+
+func TestACopyOfANodeErasesNothingInTheOriginalsDataFolder(t *testing.T) {
+	g := ledgertest.New(t, 4).Genesis
+	start := func(dir, keyFolder string) *Keeper {
+		files := Files{FS: disk.OS, Dir: dir, KeyFS: disk.OS, Key: filepath.Join(keyFolder, "key")}
+		k := newKeeper(Config{Files: files, Genesis: g, Log: slog.New(slog.DiscardHandler)})
+		saved := handover.Saved{Ledger: g.ID(), Secrets: []*handover.Secrets{{Epoch: 1}}}
+		if err := errors.Join(os.WriteFile(files.Key, nil, 0o600), k.noteDataFolder(), keyring.New(files.place()).Save(saved.Marshal())); err != nil {
+			t.Fatal(err)
+		}
+		return k
+	}
+	data, keys, copiedKeys := t.TempDir(), t.TempDir(), t.TempDir()
+	start(data, keys)
+	if err := os.CopyFS(copiedKeys, os.DirFS(keys)); err != nil {
+		t.Fatal(err)
+	}
+	share := filepath.Join(data, "secrets-1")
+
+	err := start(t.TempDir(), copiedKeys).eraseInFormer(data, 2)
+	if state := disk.Verify(disk.OS, share); state != nil || err == nil {
+		t.Fatalf("the copy says %v, and leaves the original's share as: %v", err, state)
+	}
+	err = start(t.TempDir(), keys).eraseInFormer(data, 2)
+	if state := disk.Verify(disk.OS, share); state == nil || err != nil {
+		t.Errorf("the original says %v in a new folder, and leaves the share in its old one as: %v", err, state)
+	}
+}
+
+func TestAFormerFolderThatHangsHoldsUpNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		running, thaw := make(formerFolders), make(chan struct{})
+		var hung, sound atomic.Int64
+		work := func(folder string) error {
+			if folder == "hung" {
+				hung.Add(1)
+				<-thaw
+			} else {
+				sound.Add(1)
+			}
+			return nil
+		}
+		folders := []string{"hung", "sound"}
+		for range 3 {
+			began := time.Now()
+			if err := running.each(folders, time.Second, work); err == nil || time.Since(began) > time.Second {
+				t.Errorf("after %v it says %v", time.Since(began), err)
+			}
+		}
+		close(thaw)
+		if err := running.each(folders, time.Second, work); err != nil || hung.Load() != 1 || sound.Load() != 4 {
+			t.Errorf("the hung folder was tried %d times, and the other %d: %v", hung.Load(), sound.Load(), err)
+		}
+	})
+}
