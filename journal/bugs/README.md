@@ -647,3 +647,10 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [257](257-a-twin-waited-for-its-archive.md) | A twin waited for its archive, and never voted | fixed |
 | [281](281-a-draft-without-its-suffix.md) | A crash left a draft of the index that no test knew | fixed |
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
+
+## Not yet sorted
+
+| Bug | Title | Status |
+|---|---|---|
+| [831](831-a-copy-erased-the-originals-share.md) | A copy of a node erased the original's share | fixed |
+| [832](832-a-hung-former-folder-kept-a-node-from-stopping.md) | A former data folder that hung kept a node from stopping | fixed |
