@@ -148,6 +148,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [802](802-a-mistyped-dir-kept-a-share.md) | One start with a mistyped `dir` left a share on the disk for good | fixed |
 | [803](803-erased-secrets-stayed-on-btrfs.md) | Erased secrets stayed on btrfs, and on ext4 with `data=journal` | fixed |
 | [805](805-a-start-erased-last.md) | A start erased old key shares only after all its other work | fixed |
+| [831](831-a-copy-erased-the-originals-share.md) | A copy of a node erased the original's share | fixed |
+| [832](832-a-hung-former-folder-kept-a-node-from-stopping.md) | A former data folder that hung kept a node from stopping | fixed |
 
 ## Disks and stored history
 
@@ -647,10 +649,3 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [257](257-a-twin-waited-for-its-archive.md) | A twin waited for its archive, and never voted | fixed |
 | [281](281-a-draft-without-its-suffix.md) | A crash left a draft of the index that no test knew | fixed |
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
-
-## Not yet sorted
-
-| Bug | Title | Status |
-|---|---|---|
-| [831](831-a-copy-erased-the-originals-share.md) | A copy of a node erased the original's share | fixed |
-| [832](832-a-hung-former-folder-kept-a-node-from-stopping.md) | A former data folder that hung kept a node from stopping | fixed |
