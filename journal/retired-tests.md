@@ -31,7 +31,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestAMoveAdoptsNoSiblingThatTheOutboxKnew` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestANewLedgerIsFoundedAtVersionTwo` | d4cfc1f8 | Heir `TestAGenesisFoundsTheVersionOfItsFormat` (all three formats). |
 | `TestAPeriodEndsOnAnIdleLedgerOfAnEarlierBuild` | d4cfc1f8 | Expected failures for builds that no longer run beside this one. No heirs. I found no code that served only those four. |
-| `TestAQueuedAcceptanceThatAProgramOvertakesIsNotTheFirst` | d4cfc1f8 | Heir `TestAnAgentSavesAnOfferOnceUnderAnyKeysWithNoTime`; Weaker by design: another key gets the receipt, not `replayed`. |
+| `TestAQueuedAcceptanceThatAProgramOvertakesIsNotTheFirst` | d4cfc1f8 | Heirs `TestAnAgentAcceptsAnOfferUnderOneKey` and `TestAnAgentAcceptsOneOfferUnderAKey`. Weaker by design: after `agent/keys` is lost, or beside another program, a second key may get a receipt and not `replayed`. |
 | `TestAReceiptHidesNoGapFromRecover` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestARecoveredImageThatReplaysForgetDoublesNothing` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestARecoveredTradeThatBindsNobodyKeepsItsReference` | d4cfc1f8 | A trade counts only under its own roster, so no placeholder is needed; heir: the seeded test of order keys. |
@@ -73,7 +73,6 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestAWithdrawnAcceptanceFreesItsKey` | d4cfc1f8 | A withdrawal ends the key on the ledger; heirs `TestAnAgentSaysWithdrawnOnlyOnceTheLedgerHasEndedTheKey`, `TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved` and `TestAWithdrawalEndsTheAttemptsAtItsOrder`. |
 | `TestAnAcceptanceIsKnownAfterItsSlipIsDeleted` | d4cfc1f8 | Heir `TestNoCopyIsToldThatASavedOfferExpiredUnsaved`. |
 | `TestAnAdoptedAcceptanceIsKnownAfterItsSlipIsDeleted` | d4cfc1f8 | Heir `TestNoCopyIsToldThatASavedOfferExpiredUnsaved`. |
-| `TestAnAgentAcceptsAnOfferUnderOneKey` | d4cfc1f8 | Heir `TestAnAgentSavesAnOfferOnceUnderAnyKeysWithNoTime`; Weaker by design: another key gets the receipt, not `replayed`. |
 | `TestAnAgentListsAnOrderThatAnotherOutboxHasSavedAsFailed` | d4cfc1f8 | An equal order is a retry; heir `TestAnAgentListsAnOrderWhoseKeyHasAnotherTradeAsFailed`. |
 | `TestAnAgentStoresAKeyAsItIsGiven` | d4cfc1f8 | Heirs `TestEverySpellingOfATypedKeyHasOneTrade` and `TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce`. |
 | `TestAnAgentThatCannotQueueStillAnswersForASentTrade` | d4cfc1f8 | Heir `TestAnAgentThatCannotQueueStillAnswersForASavedTrade`; Weaker by design: in an outage no file names a saved trade. |
@@ -116,7 +115,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestOnALongLedgerARestoredOutboxRefusesUntilItIsRecovered` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestOnAQuietLedgerANewKeyMarksNoTrade` | d4cfc1f8 | Heirs `TestANewKeyMarksNoDatedOrder` and `TestANewKeyMarksNoOrderWithNoTime`. |
 | `TestOneEarlierDealerDoesNotShowAStandbyToBeInTouch` | d4cfc1f8 | Expected failures for builds that no longer run beside this one. No heirs. I found no code that served only those four. |
-| `TestOnlyTheRequestThatAcceptedAnOfferIsToldSo` | d4cfc1f8 | Heir `TestAnAgentSavesAnOfferOnceUnderAnyKeysWithNoTime`; Weaker by design: another key gets the receipt, not `replayed`. |
+| `TestOnlyTheRequestThatAcceptedAnOfferIsToldSo` | d4cfc1f8 | Heirs `TestAnAgentAcceptsAnOfferUnderOneKey` and `TestAnAgentAcceptsOneOfferUnderAKey`. Weaker by design: after `agent/keys` is lost, or beside another program, a second key may get a receipt and not `replayed`. |
 | `TestOnlyWhatWasNeverSentCanBeWithdrawn` | d4cfc1f8 | A withdrawal ends the key on the ledger; heirs `TestAnAgentSaysWithdrawnOnlyOnceTheLedgerHasEndedTheKey`, `TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved` and `TestAWithdrawalEndsTheAttemptsAtItsOrder`. |
 | `TestRecoveryMendsADamagedSlip` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestRemovingADamagedDraftDoesNotDoubleItsTrade` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
