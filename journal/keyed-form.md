@@ -89,6 +89,35 @@ By part:
 A new controller now proves the tip before its first save, also of a trade by address, since a split must name a roster. That took its download from 55.9 KB to 64.3 KB, over the target of 64, and `TestNewcomersPayTheSameAtAnyAge` failed.
 The proof carried its block's whole seal, which has 64 signatures in that test. It now carries a quorum's, as a receipt does, and the download is 63.0 KB.
 
+### Clients under load cost a fifth more
+
+`peak` ran with 4,000 real clients at 3,000 trades a second for 40 s, on an idle machine of 32 cores, in three alternating pairs.
+
+| | d4cfc1f8 | Version 4 |
+|---|---|---|
+| Clients' CPU for each trade | 4,020 to 4,220 µs | 4,890 to 5,020 µs |
+| The worst p99 | 1.1 to 1.2 s | 1.2 to 3.5 s, and 15 s once |
+| Calls for each trade | Not counted | 1.65 to 1.72 |
+
+**The calls are the lab's.** Its bare trades still call `Resolve` before each `Save`, as the manual of d4cfc1f8 said to. That is a proof of the tip, which a busy member's calls share. `Place` needs none, and `TestCallsOfASave` counts its one call.
+So this run compares the two builds on the old path, and shows none of what version 4 saves. A workload of deals goes by `Place`. The bare path was left alone, because the scenes of overload use it, and dropping a call would lighten them.
+
+**About 300 µs of the 800 are the form's arithmetic.** `Prepare` and one checked split of 2 KB at 64 seats ran in both builds in turn, three times each, at the lowest priority beside a full test run. The figures are CPU time.
+
+| | d4cfc1f8, µs | Version 4, µs |
+|---|---|---|
+| One client | 521, 539, 567 | 676, 785, 825 |
+| 200 clients in turn, each with its own tables | 587, 618, 641 | 900, 914, 937 |
+
+By reading, a draft has two more multiplications of the generator, for K and the author's tag. A split has two more, for U and K again, and three of a variable point for the wraps. The check of the split before it is sent has three more of a variable point, and two of the generator.
+That check is now 38% of the whole, the draft 20%, the seals 19% and the dealing 16%. The wrap for the identity costs nothing where the three share one pass of eight lanes.
+The load's process also runs settlement, which costs 46 µs more for each trade. A client's first proof of the tip took 0.8 ms, and comes once, before the clock starts.
+
+**The other 450 µs or so are not explained, and nor are the tails.** On the same path the lab charges about 4,100 µs for work of which this arithmetic is 600, so colder caches may scale the new part too. That is a guess. No profile of the load was taken, and that is the next step.
+15 s is the time after which an attempt to save is given up, so that run probably had a call that one gateway never answered, and no token for another.
+
+Nothing was changed. The check could take r·A, u·A and u·B from the split, but it is there to catch a machine that miscomputes them. A table for the member's own read key would spare two of the variable multiplications in that check, and was not tried.
+
 ## What was tried against it
 
 - Eight forgeries of an ID or an R, each with all its hashes right, get no ack from any of 64 dealers (`TestNoGatewayTakesAnID`).
