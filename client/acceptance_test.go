@@ -12,6 +12,9 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/storage/profiles"
 )
@@ -298,4 +301,20 @@ func TestASavedDealIsNotRefusedWhenItsMakerSignsItAgain(t *testing.T) {
 			t.Errorf("under %q the repeat gives %v", used, err)
 		}
 	}
+}
+
+func TestAVoidThatIsWrittenOffIsSavedAgain(t *testing.T) {
+	simulated(t, func(t *testing.T, g *grid, p *post) {
+		g.replaceKeys(deal.Office, 20)
+		o, err := p.member(g, client.NewKeys([32]byte{20})).Outbox(t.TempDir())
+		g.must(err)
+		terms := &g.offerToAnn(time.Now()).Terms
+		_, err = deal.Void(t.Context(), o, terms, "stolen key")
+		g.must(err)
+		p.set(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
+		if receipts, err := deal.Void(t.Context(), o, terms, "stolen key"); err != nil || len(receipts) != 2 || receipts[0].Position != 3 {
+			t.Errorf("the second void gives %v", err)
+		}
+	})
 }

@@ -156,3 +156,23 @@ func TestADamagedListOfOldReferencesFailsNoQueuedOrder(t *testing.T) {
 		t.Errorf("after the repair it gives %v, %v", receipts, err)
 	}
 }
+
+func TestAnOldReferenceThatReadsAsAFutureDateKeepsItsReceipt(t *testing.T) {
+	t.Parallel()
+	const reference = "at:2900-01-01T00:00:00Z/x"
+	g, ctx := newEarlierGrid(t), within(t, ample)
+	g.saveAsEarlierBuild(reference, body)
+	g.rise()
+	profile := g.install(1)
+	m, o := g.start(profile)
+	_, err := m.Upgrade(ctx, client.UpgradeOptions{})
+	g.must(err)
+	g.order(profile, reference, body)
+	if r, err := o.Withdraw(ctx, reference); r == nil || client.CodeOf(err) != client.ErrReplayed {
+		t.Errorf("its withdrawal gives %v", err)
+	}
+	call := g.serveAgent(profile)
+	if old, other := call("POST /v1/trades?to=bob&wait=300", reference, body, nil), call("POST /v1/trades?to=bob", reference+"y", body, nil); old != 200 || other != 422 || g.trades() != 1 {
+		t.Errorf("an agent gives it %d, and a new key %d", old, other)
+	}
+}

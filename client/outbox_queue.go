@@ -73,7 +73,7 @@ func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 		key = imported.Key
 		r.Reference = key
 	}
-	if err := o.member.CheckKey(key); err != nil {
+	if err := o.checkKey(key); err != nil {
 		return Queued{}, err
 	}
 	switch {

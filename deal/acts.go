@@ -241,11 +241,12 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 	return receipts, err
 }
 
-// saveBinding saves a body again if it turns out to bind nobody. Each further reference is named for the trade before, so a repeat follows the same chain.
+// saveBinding saves a body again if it turns out to bind nobody, or is written off, since a second void does no harm.
+// Each further reference is named for the trade before, so a repeat follows the same chain.
 func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
 	for reference := first; ; {
 		receipt, _, err := outbox.SubmitRequest(ctx, client.Request{Reference: reference, To: to, Body: body})
-		if receipt == nil || !errors.Is(err, client.ErrEnded) {
+		if receipt == nil || !errors.Is(err, client.ErrEnded) && !errors.Is(err, client.ErrWrittenOff) {
 			return receipt, err
 		}
 		reference = fmt.Sprint(first, "/after/", receipt.ID)
