@@ -201,8 +201,9 @@ func TestAnAgentListsAnOrderWhoseKeyHasAnotherTradeAsFailed(t *testing.T) {
 	if len(failed) != 1 || failed[0].Error.Code != client.ErrReplayed || *failed[0].Error.SavedAs != first.ID {
 		t.Fatalf("the outbox lists %+v", failed)
 	}
-	if status := call("DELETE /v1/outbox/"+failed[0].Ticket, "", nil, nil); status != 204 {
-		t.Errorf("removing the entry gives %d", status)
+	var problem agent.Problem
+	if status := call("DELETE /v1/outbox/"+failed[0].Ticket, "", nil, &problem); status != 422 || problem.SavedAs == nil || len(g.drained(call)) > 0 {
+		t.Errorf("removing the entry gives %d and %v", status, &problem)
 	}
 	if status := call("POST /v1/trades?to=bob&wait=300", "order", body, nil); status != 422 {
 		t.Errorf("a reused key gets %d", status)

@@ -139,7 +139,8 @@ func (a *Agent) removeFailed(ctx context.Context, entry client.Queued) error {
 	if err := a.outbox.Discard(ctx, entry.Key); err != nil {
 		return err
 	}
-	if entry.Withdrawal && entry.Failure.Code != client.ErrEnded {
+	keyBinds := entry.Failure.Code == client.ErrReplayed && entry.Failure.Trade != nil
+	if keyBinds || entry.Withdrawal && entry.Failure.Code != client.ErrEnded {
 		return notWithdrawn(a.describe(entry).Error)
 	}
 	if slices.Contains([]client.Code{client.ErrLostKey, client.ErrDamaged, client.ErrWrittenOff}, entry.Failure.Code) {
@@ -152,7 +153,7 @@ func (a *Agent) removeFailed(ctx context.Context, entry client.Queued) error {
 
 func notWithdrawn(p *Problem) error {
 	if p.Code == client.ErrReplayed {
-		return &Problem{Code: errTooLate, Message: "the order was saved before it could be withdrawn", SavedAs: p.SavedAs}
+		return &Problem{Code: errTooLate, Message: "the key has a trade that binds, so it cannot be withdrawn; the entry is removed", SavedAs: p.SavedAs}
 	}
 	return p
 }
