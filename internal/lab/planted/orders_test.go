@@ -121,7 +121,7 @@ var orderBugs = []orderBug{
 		{"client/upgrade.go", "m.NeedsUpgrade(ctx)", "func() (bool, error) { return true, nil }()"},
 	}},
 	{"the list is made from slips, with no search", []edit{
-		{"client/upgrade_search.go", "if err := s.scan(ctx); err != nil {", "if err := error(nil); err != nil {"},
+		{"client/upgrade_search.go", "if err := s.scan(ctx, slips); err != nil {", "if err := error(nil); err != nil {"},
 	}},
 	{"the list leaves out trades that bind nobody", []edit{
 		{"internal/storage/oldrefs/decide.go", "if t.Marked {", "if t.Marked && t.Standing != Void {"},
