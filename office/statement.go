@@ -29,7 +29,7 @@ type Period struct {
 	Member string `json:"member,omitempty"`
 	// AccountedFor is how many written-off trades the caller has settled by other means. To repeat a statement, repeat this with its AsOf.
 	AccountedFor uint64 `json:"-"`
-	// AccountedThrough is the position of the last of those, or any later one. It is needed whenever AccountedFor is over zero.
+	// AccountedThrough is the position of the last of those. While any trade is written off, both must be exact.
 	// Trades can be recovered, and a count from before that would cover as many later write-offs.
 	AccountedThrough uint64 `json:"-"`
 	// ClosedWhole says that AccountedFor was zero when the period was closed. Only Corrections may ask for that.
@@ -130,7 +130,7 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists%s", summary.Lost, summary.unlessRestored())
 	}
 	if err == nil {
-		err = cmp.Or(summary.checkAccounted(p, summary.Lost), summary.checkThrough(p, summary.LastLost))
+		err = cmp.Or(summary.checkAccounted(p, summary.Lost), p.checkExact(summary.Lost, summary.LastLost))
 	}
 	return summary, err
 }
@@ -154,12 +154,20 @@ func (s *Summary) checkAccounted(p Period, lost uint64) error {
 		"so compare it with a statement that has them (--lost %d)", p.AccountedFor, lost, s.Lost)
 }
 
-// checkThrough fails if the caller's count may be of other trades than those that are written off, up to the last.
-func (s *Summary) checkThrough(p Period, last uint64) error {
-	if p.AccountedThrough >= last {
+// checkExact fails if the caller's count may be of other trades than the lost ones, of which there are so many, up to the last.
+// Trades can return and others be written off, earlier ones too, so a greater count or a later position does not cover them.
+func (p Period) checkExact(lost, last uint64) error {
+	switch {
+	case lost == 0:
 		return nil
+	case p.AccountedFor > lost:
+		return client.ErrWrittenOff.Errorf("you have accounted for %d trades, but only %d are written off, so your count may be of other trades; "+
+			"account for those that `sealed settle` now lists as written off, and for no others", p.AccountedFor, lost)
+	case p.AccountedThrough != last:
+		return client.ErrWrittenOff.Errorf("the last written-off trade is at position %d, and your count may be of other trades; "+
+			"account for all that `sealed settle` lists as written off, and say so (--lost-through %[1]d)", last)
 	}
-	return client.ErrWrittenOff.Errorf("a count alone may be older than the write-off of trade %d; account for all that `sealed settle` lists as written off, and say so (--lost-through %d)", last, last)
+	return nil
 }
 
 // Corrections gives each the corrections to a period that was closed at its AsOf, by position.
@@ -188,7 +196,8 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
 		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
 	default:
-		err = cmp.Or(summary.checkAccounted(p, summary.Lost+summary.LostSince), summary.checkThrough(p, max(summary.LastLost, summary.LastLostSince)))
+		lost, last := summary.Lost+summary.LostSince, max(summary.LastLost, summary.LastLostSince)
+		err = cmp.Or(summary.checkAccounted(p, lost), p.checkExact(lost, last))
 	}
 	return summary, err
 }

@@ -24,9 +24,9 @@ type statementCommand struct {
 	Interval time.Duration `placeholder:"15m" help:"Print a line for each such interval."`
 	Member   string        `placeholder:"NAME" help:"Keep to one member. A member needs no grant to name itself."`
 	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
-	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. With more, the statement fails. A number over 0 needs --lost-through."`
+	Lost     *uint64       `placeholder:"N" help:"How many written-off trades you have accounted for by other means. While any is written off, it must be exact, and needs --lost-through."`
 
-	LostThrough uint64 `placeholder:"POSITION" help:"The last trade that --lost counts. If a later one is written off, the statement fails."`
+	LostThrough uint64 `placeholder:"POSITION" help:"The position of the last trade that --lost counts."`
 
 	// Corrections gives what must be billed again after a month was closed. It is off because it takes the place
 	// of the totals. Turn it on when a statement reports corrections. It only chooses the output; see journal/office.md.

@@ -12,4 +12,6 @@
 
 **Fix.** A count over zero always needs `--lost-through`, at every office. That breaks a script which gave `--lost` alone, with an error that names the position to give. The changelog has the step.
 
-**Test.** `TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain`. Four other tests now give the position beside their counts, and expect what they did before.
+**Second fix.** Another tester, a model, played the same story with a second write-off of *earlier* positions, and got an empty bill with exit 0. The count and the position were only upper bounds. Both must now be exact. What is left is a swap of equally many trades before one that stays lost, which needs the caller to name the positions themselves.
+
+**Tests.** `TestAnOldCountStandsForNoEarlierWriteOff` and `TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain`. Four other tests now give the position beside their counts, and expect what they did before.
