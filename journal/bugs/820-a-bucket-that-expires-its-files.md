@@ -12,4 +12,4 @@
 
 **Tests.** `TestALifecycleRuleThatCouldReachTheFilesIsUnsafe`, `TestAFileWithADateOfDeletionIsUnsafeUntilItHasNone`, `TestFilesWithoutVersionsAreUnsafeUntilPutsGetOne`, `TestNothingIsDroppedIntoABucketWhoseRulesWouldEmptyIt`.
 
-**What is left.** A store that hides its rules and dates no file passes. The behaviour of AWS and MinIO was mocked from their documents, and not run.
+**What is left.** A store that hides its rules and dates no file passes. So does a rule with several transitions whose last is to a class that can be read, since the S3 client keeps only the last. That destroys nothing, and shows as `SealedArchiveUnreadable`. The behaviour of AWS and MinIO was mocked from their documents, and not run.

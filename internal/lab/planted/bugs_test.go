@@ -41,6 +41,7 @@ var bugs = []bug{
 		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
 		{"internal/node/custody/memory.go", "k.participant.Forget(host.Sitting())", ""},
 		{"internal/node/custody/sentry.go", "asking.askOne(dealers)", ""},
+		{"internal/node/erase_first.go", "c.sentry.Erase(sitting)", "nil"},
 	}, []string{"P12: a retired epoch's secrets are still there", "P12: a retired epoch's secrets outlived"}},
 
 	{"old secrets are erased late", []edit{
@@ -49,6 +50,7 @@ var bugs = []bug{
 		{"internal/node/custody/custody.go", "k.ring.Retire(first)", "nil"},
 		{"internal/node/custody/memory.go", "k.participant.Forget(host.Sitting())", ""},
 		{"internal/node/custody/sentry.go", "asking.askOne(dealers)", ""},
+		{"internal/node/erase_first.go", "c.sentry.Erase(sitting)", "nil"},
 	}, []string{"P12: a retired epoch's secrets outlived"}},
 
 	{"old key shares are not removed", []edit{

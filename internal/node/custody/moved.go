@@ -49,7 +49,7 @@ func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 		})
 		err = errors.Join(err, k.eraseInFormerFolders(former, sitting))
 		if err != nil && !failing {
-			k.Log.Error("could not erase the secrets where the key file or the data folder lay before; shred them by hand", "error", err)
+			k.Log.Error("could not erase the secrets where the key file or the data folder lay before; unless this node is a copy, shred them by hand", "error", err)
 		}
 		failing = err != nil
 	}

@@ -76,7 +76,7 @@ func EraseIn(former, lastKey string, now Place, ledger digest.Hash, id sign.Publ
 			continue
 		}
 		if !sameFile(lastKey, now.KeyFile) {
-			return false, fmt.Errorf("%s has old secrets, and was last used with another key file, so it is left in case this node is a copy", former)
+			return false, fmt.Errorf("%s has old secrets, and was last used with another key file, so it is left; shred them only if this node was moved, and not copied", former)
 		}
 		failure := disk.Erase(fsys, path)
 		erased, err = erased || failure == nil, errors.Join(err, failure)

@@ -179,7 +179,7 @@ func TestASecretIsReadWholeAndNeverShown(t *testing.T) {
 	file := strings.Replace(plainKey, "hidden", secret, 1)
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(file, "\n", "\r\n"))
 	ok(t, err)
-	for _, saved := range []string{file, utf16, strings.Replace(file, secret, secret+" # since June", 1)} {
+	for _, saved := range []string{file, utf16, strings.Replace(file, secret, secret+" # since June", 1), strings.Replace(file, secret, secret+"\t# since June", 1)} {
 		b, err := openWith(t, endpoint, saved)
 		ok(t, err)
 		ok(t, b.Check(t.Context()))

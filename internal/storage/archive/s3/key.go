@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
@@ -54,11 +55,14 @@ func (f keyFile) Retrieve() (key credentials.Value, _ error) {
 	if err != nil { // it quotes the line, which may be the secret
 		return key, fmt.Errorf("%s has a line that is neither [PROFILE] nor NAME = VALUE; put each value on the line of its name", f.path)
 	}
-	profile := file.Section(f.profile)
+	value := func(name string) string {
+		before, _, _ := strings.Cut(file.Section(f.profile).Key(name).Value(), "\t") // the parser knows a comment only after a space
+		return strings.TrimSpace(before)
+	}
 	key = credentials.Value{
-		AccessKeyID:     profile.Key("aws_access_key_id").Value(),
-		SecretAccessKey: profile.Key("aws_secret_access_key").Value(),
-		SessionToken:    profile.Key("aws_session_token").Value(),
+		AccessKeyID:     value("aws_access_key_id"),
+		SecretAccessKey: value("aws_secret_access_key"),
+		SessionToken:    value("aws_session_token"),
 		SignerType:      credentials.SignatureV4,
 	}
 	if key.AccessKeyID == "" || key.SecretAccessKey == "" {
