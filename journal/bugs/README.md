@@ -428,6 +428,10 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [664](664-forget-could-not-make-room.md) | `Forget` could not make room on a full disk | fixed |
 | [665](665-another-spelling-has-another-id.md) | Another spelling of a reference has another ID | fixed |
 | [763](763-a-flipped-bit-swallowed-an-order.md) | One flipped bit made a new order get an old receipt | fixed |
+| [850](850-a-damaged-list-failed-every-queued-order.md) | A damaged list of old references failed every queued order | fixed |
+| [856](856-a-flush-dropped-an-order-after-a-new-key.md) | A flush dropped an order after a party had replaced its key | fixed |
+| [857](857-withdraw-refused-a-key-that-submit-took.md) | `withdraw` refused a key that `submit` took | fixed |
+| [860](860-an-old-reference-was-called-too-early.md) | An old reference that reads as a future date lost its receipt | fixed |
 
 ## The agent and deals
 
@@ -472,6 +476,14 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [765](765-a-copied-profile-never-traded.md) | A profile from the factory never traded, and its agent went on saying 202 | fixed |
 | [766](766-a-command-under-sudo-jammed-the-agent.md) | A command that root ran jammed a key of the agent | fixed |
 | [767](767-a-reused-key-got-the-status-for-try-again.md) | A reused key got the status that means "try again" | fixed |
+| [851](851-one-key-accepted-two-offers.md) | One key accepted two offers | fixed |
+| [852](852-a-withdrawn-acceptance-bound.md) | An acceptance bound after its key was withdrawn | fixed |
+| [853](853-a-saved-deal-was-called-expired.md) | A saved deal was called expired | fixed |
+| [854](854-delete-succeeded-for-a-saved-order.md) | `DELETE` succeeded for an order that was saved | fixed |
+| [855](855-a-first-acceptance-was-called-a-repeat.md) | A first acceptance was called a repeat | fixed |
+| [858](858-a-running-agent-left-the-commands-orders.md) | A running agent did not finish what the command had left | fixed |
+| [859](859-a-written-off-void-could-not-be-made-again.md) | A void that was written off could never be made again | fixed |
+| [861](861-delete-succeeded-for-a-key-that-had-a-trade.md) | `DELETE` succeeded for a key whose trade binds | fixed |
 
 ## Settlement and the office
 
