@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -45,7 +45,7 @@ func TestACopyOfANodeErasesNothingInTheOriginalsDataFolder(t *testing.T) {
 }
 
 func TestAFormerFolderThatHangsHoldsUpNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		running, thaw := make(formerFolders), make(chan struct{})
 		var hung, sound atomic.Int64
 		work := func(folder string) error {

@@ -104,4 +104,3 @@ func (k *Keeper) eraseLeftTwins(sitting uint64) (soon bool, err error) {
 	}
 	return soon, err
 }
-

@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/storage/queue"
 	"tidewater.example/sealed/internal/storage/queue/queuetest"
 )
@@ -172,7 +173,7 @@ func TestAFileOfALaterBuildIsLeftAlone(t *testing.T) {
 }
 
 func TestCallsThatComeTogetherShareASync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk := queuetest.New()
 		disk.Before(func(call string) error {
 			if call == "sync" {
@@ -194,7 +195,7 @@ func TestCallsThatComeTogetherShareASync(t *testing.T) {
 
 func TestACallKeepsItsDeadlineBesideASlowSyncOrAHeldLock(t *testing.T) {
 	for _, hindrance := range []string{"sync", "lock"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			disk := queuetest.New()
 			disk.Before(func(call string) error {
 				if call == hindrance {
@@ -223,7 +224,7 @@ func TestACallKeepsItsDeadlineBesideASlowSyncOrAHeldLock(t *testing.T) {
 }
 
 func TestASlowSyncKeepsNoOtherProcessOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk := queuetest.New()
 		disk.Before(func(call string) error {
 			if call == "sync" {
