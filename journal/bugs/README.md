@@ -661,3 +661,9 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [257](257-a-twin-waited-for-its-archive.md) | A twin waited for its archive, and never voted | fixed |
 | [281](281-a-draft-without-its-suffix.md) | A crash left a draft of the index that no test knew | fixed |
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
+
+## Not yet sorted
+
+| Bug | Title | Status |
+|---|---|---|
+| [833](833-the-labs-adversary-unsealed-no-keyed-share.md) | The lab's adversary unsealed no share of the keyed form | fixed |
