@@ -197,6 +197,32 @@ func TestTypeScriptStopsAtACardThatItCannotAsk(t *testing.T) {
 	ts.answers(g, placing(profile+"/.", earlier), 0, code.LostKey)
 }
 
+func TestTypeScriptNeedsNoOldBlockForANewOrder(t *testing.T) {
+	g, ts := scriptedGrid(t)
+	old := client.NewKey()
+	ts.answers(g, placing(g.install(ann), old), 1, "")
+	g.replaceKeys("ann", newAnn)
+	for range 20 {
+		emptyBlock(g.World)
+	}
+	recent := g.Blocks()[len(g.Blocks())-1].Header
+	g.setBoth(vice{blocks: func(r *api.BlocksResponse) {
+		if first := new(ledger.Block); wire.Unmarshal(r.Blocks[0].Block, first) == nil && first.Header.Height < recent.Height {
+			r.Blocks = nil
+		}
+	}})
+
+	// A key that is dated ten minutes ahead stands for one that is made ten minutes later.
+	ripens := time.UnixMilli(int64(recent.TimeMs)).Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(ripens))
+	emptyBlock(g.World)
+	profile := g.withFormerKey()
+	ts.answers(g, placing(profile, keyAt(ripens.Add(10*time.Minute), "new")), 2, "")
+
+	g.setBoth(vice{})
+	ts.answers(g, placing(profile, old), 1, "") // what the first search stopped at is not taken for the retirement
+}
+
 func TestTypeScriptRefusesAKeyThatIsDatedAhead(t *testing.T) {
 	g, ts := scriptedGrid(t)
 	ts.answers(g, placing(g.install(ann), keyAt(time.Now().Add(time.Hour), "delivery")), 0, code.TooEarly)
@@ -270,6 +296,7 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 	references := []string{`größe "1"`, "order-17"}
 	list := &oldrefs.List{Ledger: w.Genesis.ID(), Member: "ann", Entries: []oldrefs.Entry{
 		{Mark: oldrefs.MarkOf(fmt.Sprintf("\ufeff%q\r\n", "gro\u0308\u00dfe \"1\"")), ID: saved[0].ID()}, {Mark: oldrefs.MarkOf(references[1]), ID: saved[1].ID()},
+		{Mark: oldrefs.MarkOf("at:noon"), ID: saved[1].ID()},
 	}}
 	slices.SortFunc(list.Entries, func(a, b oldrefs.Entry) int { return bytes.Compare(a.Mark[:], b.Mark[:]) })
 	path := filepath.Join(profile, oldrefs.File)
@@ -281,6 +308,11 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 		ts.answers(g, order, uint64(i+1), "")
 	}
 	ts.answers(g, placing(profile, "order"), 4, "")
+
+	// It also took texts that are no keys now.
+	ts.answers(g, placing(profile, "at:noon"), 2, code.Replayed)
+	ts.answers(g, withdrawing(profile, "at:noon"), 2, code.Replayed)
+	ts.answers(g, placing(profile, "at:dusk"), 0, code.Malformed)
 
 	file, err := os.ReadFile(path)
 	must(t, err)

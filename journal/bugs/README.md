@@ -388,6 +388,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [183](183-typescript-package-was-incomplete.md) | The TypeScript package could be packed empty, and could not fetch a trade's roster | fixed |
 | [310](310-a-true-receipt-was-called-bad.md) | TypeScript called a true receipt bad if it was read as bytes | fixed |
 | [444](444-a-typescript-backlog-saves-nothing.md) | A TypeScript member with a backlog saved almost nothing | fixed |
+| [870](870-typescript-needed-old-blocks-for-a-new-order.md) | TypeScript needed old blocks for a new order | fixed |
+| [871](871-typescript-refused-an-old-reference.md) | TypeScript refused an old reference that is no valid key | fixed |
 
 ## The outbox and references
 

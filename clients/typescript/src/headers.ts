@@ -55,14 +55,15 @@ export class Headers {
   }
 
   /**
-   * Returns the first header that names a roster of this number or a higher one, given any that does.
-   * Every copy of a member must find the very same, so it is searched for and never estimated.
+   * Returns the first header that names a roster of this number or a higher one, given any that does. It may stop at any such
+   * header that is dated before enoughMs. Otherwise it is exact, because every copy of a member must ask the same cards.
+   * It goes back in steps that double, and then bisects, so that a new order needs no old block, which may be in an archive that is down.
    */
-  async firstUnder(number: number, late: Header, rest: Deadline): Promise<Header> {
+  async firstUnder(number: number, late: Header, rest: Deadline, enoughMs = 0): Promise<Header> {
     const bounds = this.#bounds.get(number) ?? { before: 0, under: late };
     this.#bounds.set(number, bounds); // calls that search at once, or after a failure, go on from each other's steps
-    while (bounds.under.height - bounds.before > 1) {
-      const height = Math.floor((bounds.before + bounds.under.height) / 2);
+    for (let step = 1; bounds.under.height - bounds.before > 1 && bounds.under.timeMs >= enoughMs; step *= 2) {
+      const height = bounds.under.height - Math.min(step, Math.floor((bounds.under.height - bounds.before) / 2));
       const header = await this.calls.run("listing", rest(), (service) => this.proofs.headerAt(service, height));
       if (header.roster.number < number) bounds.before = Math.max(bounds.before, height);
       else if (height < bounds.under.height) bounds.under = header;
@@ -70,10 +71,9 @@ export class Headers {
     return bounds.under;
   }
 
-  /** Returns what firstUnder has found, if it has. */
-  knownFirstUnder(number: number): Header | undefined {
-    const bounds = this.#bounds.get(number);
-    return bounds && bounds.under.height - bounds.before === 1 ? bounds.under : undefined;
+  /** Returns the earliest header that firstUnder has met under this roster or a later one, if it has searched. */
+  earliestKnownUnder(number: number): Header | undefined {
+    return this.#bounds.get(number)?.under;
   }
 
   /** Returns the version of the protocol under which a block was sealed. */

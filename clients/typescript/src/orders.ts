@@ -10,7 +10,7 @@ import type { Headers } from "./headers.js";
 import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
 import { OldReferences } from "./oldrefs.js";
 import type { Options } from "./options.js";
-import { KEY_LEAD_MS, type OrderKey } from "./orderkey.js";
+import { KEY_LEAD_MS, type OrderKey, parseOrderKey } from "./orderkey.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
 import type { Period, Roster } from "./roster.js";
@@ -32,8 +32,8 @@ export interface Order {
 /** The receipt of an order. It is repeated if an earlier call saved the trade. */
 export type Placed = Receipt & { readonly repeated: boolean };
 
-/** An order whose key has been checked. A withdrawal has no counterparty. */
-export type Intent = { key: OrderKey } & (Omit<Order, "key"> | { to?: undefined });
+/** An order or a withdrawal, which has no counterparty. */
+type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefined });
 
 /** The member's cards under one header. */
 interface Footing {
@@ -73,15 +73,17 @@ export class Orders {
     );
     const lost = earlier.findLast(({ sign }) => !this.#keysOf(sign));
     if (!lost) return new Date(now);
-    const retiredMs = (this.headers.knownFirstUnder(lost.until)?.timeMs ?? now) + 1000; // a key's time has whole seconds
+    const retiredMs = (this.headers.earliestKnownUnder(lost.until)?.timeMs ?? now) + 1000; // a key's time has whole seconds
     return new Date(Math.max(now, Math.min(retiredMs, now) + KEY_LEAD_MS));
   }
 
-  async place(order: Intent, rest: Deadline): Promise<Placed> {
+  async place(given: Intent<string>, rest: Deadline): Promise<Placed> {
+    // The list is asked before the key is checked, since earlier releases took any text as a reference.
     const list = this.#oldReferences();
-    const oldId = list?.find(order.key.text);
-    if (oldId) return this.#judgeOld(order, oldId, rest);
+    const oldId = typeof given.key === "string" && list?.find(given.key);
+    if (oldId) return this.#judgeOld(given, oldId, rest);
 
+    const order = { ...given, key: parseOrderKey(given.key) };
     const saved = await this.headers.firstOrReceipt(this.idOf(order.key), rest);
     for (const sent: Draft[] = []; ;) {
       const footing = await this.#footing(order.key, rest);
@@ -163,7 +165,7 @@ export class Orders {
   async #askRetiredCards(order: Intent, { header, cards }: Footing, rest: Deadline): Promise<Placed | undefined> {
     const { ripensMs } = order.key;
     for (const card of cards.slice(ripensMs === undefined ? this.#firstCard(cards) : 0, -1)) {
-      if (ripensMs !== undefined && (await this.headers.firstUnder(card.until, header, rest)).timeMs < ripensMs) continue;
+      if (ripensMs !== undefined && (await this.headers.firstUnder(card.until, header, rest, ripensMs)).timeMs < ripensMs) continue;
       const keys = this.#keysOf(card.sign);
       if (!keys) throw lostKey();
       const receipt = await this.saver.seek(this.idOf(order.key, keys), rest);
@@ -234,7 +236,7 @@ export class Orders {
     return this.#answer(order, keys, await this.#read(receipt, rest), { ...receipt, repeated: true }, rest);
   }
 
-  async #judgeOld(order: Intent, id: string, rest: Deadline): Promise<Placed> {
+  async #judgeOld(order: Intent<string>, id: string, rest: Deadline): Promise<Placed> {
     const receipt = await this.saver.seek(id, rest);
     ensure(receipt, "damaged", `the list of old references names trade ${id}, which is not saved; restore that list from a backup`);
     const { commitment } = parseProof(receipt.proof);
@@ -253,7 +255,7 @@ export class Orders {
   }
 
   /** Returns the answer that a key's trade gives to an order. */
-  async #answer(order: Intent, { address }: Keys, trade: Trade, receipt: Placed, rest: Deadline): Promise<Placed> {
+  async #answer(order: Intent<unknown>, { address }: Keys, trade: Trade, receipt: Placed, rest: Deadline): Promise<Placed> {
     const inForce = headerOf(receipt).roster;
     const verdict = inForce.number > 0 && (await this.rosters.covering(inForce, rest)).verdict({ ...trade, roster: inForce });
     if (typeof verdict !== "object" || !equal(trade.author, address.sign)) throw ended(receipt);
