@@ -42,7 +42,11 @@ func (w world) failedBy(b *batch.Batch) (seats quorum.Seats) {
 
 // B3: a cheater's shares are refused by its victims, and cost no other trade anything.
 func TestCheatersAreRefusedByTheirVictims(t *testing.T) {
-	w := newWorld(t, 64)
+	sharetest.InBothForms(t, cheatersAreRefusedByTheirVictims)
+}
+
+func cheatersAreRefusedByTheirVictims(t *testing.T, form share.Form) {
+	w := worldIn(t, 64, form)
 	victims := w.Seats(21)
 	offPolynomial := w.cheat(func(d *share.Dealing) {
 		for seat := range victims.Each() {
@@ -90,8 +94,10 @@ func TestSeatWithoutAKeyRefusesAll(t *testing.T) {
 
 // B2: the gateway drops each trade that fails the Schnorr equation, and if it does
 // not, no dealer acks, so none multiplies a stranger's R by its secret.
-func TestTradesWithoutTheirSecret(t *testing.T) {
-	w := newWorld(t, 7)
+func TestTradesWithoutTheirSecret(t *testing.T) { sharetest.InBothForms(t, tradesWithoutTheirSecret) }
+
+func tradesWithoutTheirSecret(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	// Two errors that would cancel in an unweighted sum.
 	up, down, one := w.cheat(func(*share.Dealing) {}), w.cheat(func(*share.Dealing) {}), group.ScalarOf(1)
 	up.Proof[0].Add(&up.Proof[0], &one)
@@ -106,7 +112,7 @@ func TestTradesWithoutTheirSecret(t *testing.T) {
 		"errors that cancel": {up, down},
 	}
 	for _, forgery := range sharetest.Forgeries {
-		if forgery.Failure == "schnorr" {
+		if form == share.KeyedForm && forgery.Failure == "schnorr" {
 			cheats[forgery.Name] = []*share.Split{w.cheat(func(d *share.Dealing) { forgery.Forge(w.World, d) })}
 		}
 	}
@@ -126,8 +132,10 @@ func TestTradesWithoutTheirSecret(t *testing.T) {
 	}
 }
 
-func TestBuildFindsEveryBadTrade(t *testing.T) {
-	w := newWorld(t, 4)
+func TestBuildFindsEveryBadTrade(t *testing.T) { sharetest.InBothForms(t, buildFindsEveryBadTrade) }
+
+func buildFindsEveryBadTrade(t *testing.T, form share.Form) {
+	w := worldIn(t, 4, form)
 	_, good := w.trades(1, 10)
 	bad := w.prepare(w.withoutItsSecret())
 	for pattern := range 1 << 7 {
@@ -144,8 +152,10 @@ func TestBuildFindsEveryBadTrade(t *testing.T) {
 }
 
 // B2: a gateway that helps a cheater hands each victim a z(i) that suits its bad share.
-func TestResponsesOffThePolynomial(t *testing.T) {
-	w := newWorld(t, 7)
+func TestResponsesOffThePolynomial(t *testing.T) { sharetest.InBothForms(t, responsesOffThePolynomial) }
+
+func responsesOffThePolynomial(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	const victim = 5
 	var keyShare, blind group.Scalar
 	s := w.cheat(func(d *share.Dealing) {
@@ -163,8 +173,10 @@ func TestResponsesOffThePolynomial(t *testing.T) {
 
 // B2: the key shares are of one secret and R is of another, so that the two roads
 // would part. The gateway sends a z(0) that suits R.
-func TestZeroOffThePolynomial(t *testing.T) {
-	w := newWorld(t, 7)
+func TestZeroOffThePolynomial(t *testing.T) { sharetest.InBothForms(t, zeroOffThePolynomial) }
+
+func zeroOffThePolynomial(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	other := w.Scalar()
 	var blind group.Scalar
 	p := w.prepare(w.cheat(func(d *share.Dealing) { d.Commitment.R, blind = sharetest.Public(other), d.G[0] }))
@@ -178,8 +190,10 @@ func TestZeroOffThePolynomial(t *testing.T) {
 }
 
 // B1: a gateway commits to columns that are no codeword.
-func TestColumnsOffTheCodeword(t *testing.T) {
-	w := newWorld(t, 64)
+func TestColumnsOffTheCodeword(t *testing.T) { sharetest.InBothForms(t, columnsOffTheCodeword) }
+
+func columnsOffTheCodeword(t *testing.T, form share.Form) {
+	w := worldIn(t, 64, form)
 	_, trades := w.trades(10, 2048)
 	b := batch.Assemble(w.Scope, gateway, trades)
 	victims := w.Seats(30) &^ quorum.Size(22).All()
@@ -208,8 +222,10 @@ func TestFingerprintIsDrawnFromEveryRoot(t *testing.T) {
 }
 
 // B1, B4: junk roots for 21 honest seats cost those seats space, and readers nothing.
-func TestJunkColumnRoots(t *testing.T) {
-	w := newWorld(t, 64)
+func TestJunkColumnRoots(t *testing.T) { sharetest.InBothForms(t, junkColumnRoots) }
+
+func junkColumnRoots(t *testing.T, form share.Form) {
+	w := worldIn(t, 64, form)
 	_, trades := w.trades(3, 2048)
 	b, victims := batch.Assemble(w.Scope, gateway, trades), w.Seats(21)
 	for seat := range victims.Each() {
@@ -236,8 +252,10 @@ func TestJunkColumnRoots(t *testing.T) {
 }
 
 // B3: a gateway swaps in another ciphertext, and codes it properly.
-func TestGatewayCannotAlterATrade(t *testing.T) {
-	w := newWorld(t, 7)
+func TestGatewayCannotAlterATrade(t *testing.T) { sharetest.InBothForms(t, gatewayCannotAlterATrade) }
+
+func gatewayCannotAlterATrade(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	_, trades := w.trades(2, 100)
 	b := batch.Assemble(w.Scope, gateway, trades)
 	swapped := batch.Assemble(w.Scope, gateway, []*batch.Prepared{trades[0], trades[0]})

@@ -24,7 +24,11 @@ type world struct {
 	t testing.TB
 }
 
-func newWorld(t testing.TB, n quorum.Size) world { return world{sharetest.New(t, n), t} }
+func newWorld(t testing.TB, n quorum.Size) world { return worldIn(t, n, share.KeyedForm) }
+
+func worldIn(t testing.TB, n quorum.Size, form share.Form) world {
+	return world{sharetest.NewIn(t, n, form), t}
+}
 
 func (w world) prepare(s *share.Split) *batch.Prepared {
 	w.t.Helper()
@@ -168,8 +172,10 @@ func saveAndRebuild(t *testing.T, form share.Form) {
 	}
 }
 
-func TestRuns(t *testing.T) {
-	w := newWorld(t, 7)
+func TestRuns(t *testing.T) { sharetest.InBothForms(t, runs) }
+
+func runs(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	drafts, trades := w.trades(21, 100, 600, 100)
 	b := w.build(trades)
 	m, col := b.Manifest, &b.Columns[5]
@@ -202,8 +208,10 @@ func flip(b []byte, i int) []byte {
 	return b
 }
 
-func TestRepair(t *testing.T) {
-	w := newWorld(t, 64)
+func TestRepair(t *testing.T) { sharetest.InBothForms(t, repair) }
+
+func repair(t *testing.T, form share.Form) {
+	w := worldIn(t, 64, form)
 	_, trades := w.trades(9, 2048, 300)
 	b := w.build(trades)
 	for seat := range 64 {
@@ -221,6 +229,10 @@ func TestRepair(t *testing.T) {
 // No byte of a delivery is idle: any change fails it, or gives another batch, or
 // costs just the one trade that it belongs to. Only the advice on where and how long to ask for spares is unbound.
 func TestEveryByteOfADeliveryCounts(t *testing.T) {
+	sharetest.InBothForms(t, everyByteOfADeliveryCounts)
+}
+
+func everyByteOfADeliveryCounts(t *testing.T, form share.Form) {
 	for name, c := range map[string]struct {
 		n       quorum.Size
 		signers quorum.Seats
@@ -228,7 +240,7 @@ func TestEveryByteOfADeliveryCounts(t *testing.T) {
 	}{"spares": {4, 0, 2}, "signatures": {4, 0b1111, 2}, "both": {7, 0b1111110, 3}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, c.n)
+			w := worldIn(t, c.n, form)
 			_, trades := w.trades(2, 10)
 			b := w.build(trades)
 			data := w.covered(b, 2, c.signers)

@@ -9,6 +9,8 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
@@ -22,9 +24,11 @@ func (w world) decode(data []byte) *batch.Delivery {
 }
 
 // Whichever seats have signed, the dealer of any one cover can give each of the rest its column.
-func TestACoverAnswersForEverySeat(t *testing.T) {
+func TestACoverAnswersForEverySeat(t *testing.T) { sharetest.InBothForms(t, aCoverAnswersForEverySeat) }
+
+func aCoverAnswersForEverySeat(t *testing.T, form share.Form) {
 	for _, n := range []quorum.Size{4, 5, 6, 7, 13, 64} {
-		w := newWorld(t, n)
+		w := worldIn(t, n, form)
 		_, trades := w.trades(9, 300, 2048)
 		b := w.build(trades)
 		for _, count := range []int{0, 1, n.Quorum() - 1, n.Quorum(), min(n.Quorum()+1, int(n)), int(n) - 1, int(n)} {
@@ -52,9 +56,11 @@ func TestACoverAnswersForEverySeat(t *testing.T) {
 var errMustSearch = errors.New("the dealer must fetch spares")
 
 // Seats 0 and 1 of 13 have not signed, and a gateway tries to do without their columns.
-func TestAFalseCoverIsRefused(t *testing.T) {
+func TestAFalseCoverIsRefused(t *testing.T) { sharetest.InBothForms(t, aFalseCoverIsRefused) }
+
+func aFalseCoverIsRefused(t *testing.T, form share.Form) {
 	const seat = 5
-	w := newWorld(t, 13)
+	w := worldIn(t, 13, form)
 	_, trades := w.trades(3, 300)
 	b, other := w.build(trades), w.build(trades)
 	_, otherTrades := w.trades(3, 300)
@@ -137,8 +143,10 @@ func TestAFalseCoverIsRefused(t *testing.T) {
 }
 
 // A dealer that passed on a spare which its disk had changed would be taken for a liar.
-func TestAWrongSpareIsNotSupplied(t *testing.T) {
-	w := newWorld(t, 7)
+func TestAWrongSpareIsNotSupplied(t *testing.T) { sharetest.InBothForms(t, aWrongSpareIsNotSupplied) }
+
+func aWrongSpareIsNotSupplied(t *testing.T, form share.Form) {
+	w := worldIn(t, 7, form)
 	_, trades := w.trades(3, 300)
 	b := w.build(trades)
 	spares := slices.Clone(b.Columns[:2])

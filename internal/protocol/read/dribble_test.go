@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
@@ -100,9 +101,13 @@ func (s *trickler) Ask(ctx context.Context, q *read.Query, _ int, avoid quorum.S
 // The honest dealers' roots are forged, and the trades are so large that each has room for one run. Some of those
 // are the same, so the reader must go on to the columns, and must not first hear out the liars one by one.
 func TestLiarsCannotOutlastAReadThatLacksLentRuns(t *testing.T) {
+	sharetest.InBothForms(t, liarsCannotOutlastAReadThatLacksLentRuns)
+}
+
+func liarsCannotOutlastAReadThatLacksLentRuns(t *testing.T, form share.Form) {
 	for _, atOnce := range []int{1, 5, 19} { // the last two fill a response with runs, and with pieces
 		for _, road := range []read.Road{read.AnyRoad, read.VaultRoad} {
-			w := readtest.New(t, 64)
+			w := readtest.NewIn(t, 64, form)
 			draft := w.Draft(share.MaxBody)
 			source, began := w.SaveAmongStallers(draft, atOnce), time.Now()
 			now := func() time.Time { return began.Add(time.Duration(source.Waits()) * 3 * time.Second) }
@@ -142,8 +147,12 @@ func TestLiarsCannotOutlastAReadByFillingEachResponse(t *testing.T) {
 // With no liar, any t dealers serve a trade from bare pieces, whatever its size and whichever roots were forged.
 // Ex-dealers are asked for nothing else.
 func TestBarePiecesSufficeWhateverRootsWereForged(t *testing.T) {
+	sharetest.InBothForms(t, barePiecesSufficeWhateverRootsWereForged)
+}
+
+func barePiecesSufficeWhateverRootsWereForged(t *testing.T, form share.Form) {
 	for _, n := range []quorum.Size{4, 7, 16, 33, 63, 64} {
-		w := readtest.New(t, n)
+		w := readtest.NewIn(t, n, form)
 		forged := seats(int(n)-n.Faulty(), n.Faulty())
 		w.Break(readtest.Faults{Down: n.All() &^ forged &^ 1})
 		for _, size := range []int{1, 2000, 5000, 20_000, share.MaxBody} {

@@ -42,7 +42,11 @@ func (f forger) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.S
 
 // R4: the author, or a grant holder, works out the counterparty's key and gives it to a gateway.
 func TestKnowingTheReadersKeyForgesNoRefusal(t *testing.T) {
-	w := readtest.New(t, 64)
+	sharetest.InBothForms(t, knowingTheReadersKeyForgesNoRefusal)
+}
+
+func knowingTheReadersKeyForgesNoRefusal(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 64, form)
 	drafts, _ := w.Trade(1, 300)
 	job, key := jobFor(t, w, drafts[0].ID(), readtest.Counterparty)
 	source := forger{World: w, secret: sharetest.CounterpartyKey(drafts[0]), seats: w.Size.All()}
@@ -60,7 +64,11 @@ func TestKnowingTheReadersKeyForgesNoRefusal(t *testing.T) {
 // R4: the forger seals lies in the names of 21 honest dealers. Only a grant holder
 // remembers liars, and to frame anyone to it the forger needs a copy of its key.
 func TestKnowingTheReadersKeyFramesNoDealer(t *testing.T) {
-	w := readtest.New(t, 64)
+	sharetest.InBothForms(t, knowingTheReadersKeyFramesNoDealer)
+}
+
+func knowingTheReadersKeyFramesNoDealer(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 64, form)
 	drafts, _ := w.Trade(1, 300)
 	for _, who := range []*share.Keys{readtest.Counterparty, readtest.Settlement} {
 		job, key := jobFor(t, w, drafts[0].ID(), who)

@@ -99,8 +99,12 @@ func wantAsked(t *testing.T, w *readtest.World, want ...string) {
 }
 
 func TestHonestReadsStayOnTheFirstRung(t *testing.T) {
+	sharetest.InBothForms(t, honestReadsStayOnTheFirstRung)
+}
+
+func honestReadsStayOnTheFirstRung(t *testing.T, form share.Form) {
 	for _, n := range []quorum.Size{4, 7, 64} {
-		w := readtest.New(t, n)
+		w := readtest.NewIn(t, n, form)
 		drafts, b := w.Trade(11, 2000)
 		r := newReader(w)
 		for _, who := range []*share.Keys{readtest.Author, readtest.Counterparty, readtest.Settlement} {
@@ -120,11 +124,13 @@ func TestHonestReadsStayOnTheFirstRung(t *testing.T) {
 }
 
 // A bare threshold of honest dealers is up, and the liars always answer first.
-func TestLiarsCostOnlyTime(t *testing.T) {
+func TestLiarsCostOnlyTime(t *testing.T) { sharetest.InBothForms(t, liarsCostOnlyTime) }
+
+func liarsCostOnlyTime(t *testing.T, form share.Form) {
 	liars := maps.Clone(readtest.Liars)
 	liars["medley"] = readtest.Medley
 	for _, n := range []quorum.Size{4, 64} {
-		w := readtest.New(t, n)
+		w := readtest.NewIn(t, n, form)
 		drafts, b := w.Trade(3, 700)
 		for name, lie := range liars {
 			t.Run(fmt.Sprint(n, " ", name), func(t *testing.T) {
@@ -185,7 +191,11 @@ func TestLiarsAreAvoidedAndThenPardoned(t *testing.T) {
 
 // Its shares and its proven pieces are right, so only the redone split shows its lie.
 func TestADealerThatLiesOnlyInBarePiecesIsCaught(t *testing.T) {
-	w := readtest.New(t, 7)
+	sharetest.InBothForms(t, aDealerThatLiesOnlyInBarePiecesIsCaught)
+}
+
+func aDealerThatLiesOnlyInBarePiecesIsCaught(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 7, form)
 	drafts, _ := w.Trade(1, 100)
 	liars := seats(2, 2)
 	w.Break(readtest.Faults{Liars: liars, Lie: func(q *read.Query, h *read.Holding, d *read.Disclosure) {
@@ -276,8 +286,10 @@ func TestSilenceDoesNotLeadToDearerRungs(t *testing.T) {
 	}
 }
 
-func TestAcrossHandovers(t *testing.T) {
-	w := readtest.New(t, 7)
+func TestAcrossHandovers(t *testing.T) { sharetest.InBothForms(t, acrossHandovers) }
+
+func acrossHandovers(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 7, form)
 	drafts, b := w.Trade(2, 100)
 	var later time.Duration
 	r := read.NewReader(w.Verifier, func() time.Time { return time.Now().Add(later) })
@@ -336,8 +348,10 @@ func (h hooked) Ask(ctx context.Context, q *read.Query, want int, avoid quorum.S
 	return h.World.Ask(ctx, q, want, avoid)
 }
 
-func TestCheatedDealersStillServe(t *testing.T) {
-	w := readtest.New(t, 64)
+func TestCheatedDealersStillServe(t *testing.T) { sharetest.InBothForms(t, cheatedDealersStillServe) }
+
+func cheatedDealersStillServe(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 64, form)
 	drafts := []*share.Draft{w.Draft(300), w.Draft(300)}
 	cheating, victims := w.Splitter().Split(drafts[1]), seats(5, 21)
 	for seat := range victims.Each() {
@@ -364,14 +378,16 @@ func TestCheatedDealersStillServe(t *testing.T) {
 	}
 }
 
-func TestForgedColumnRoots(t *testing.T) {
+func TestForgedColumnRoots(t *testing.T) { sharetest.InBothForms(t, forgedColumnRoots) }
+
+func forgedColumnRoots(t *testing.T, form share.Form) {
 	forged := seats(43, 21)
 	for name, f := range map[string]readtest.Faults{
 		"of the honest dealers that are left": {Down: seats(1, 42)},
 		"of liars":                            {Down: seats(22, 21), Liars: forged, Lie: func(*read.Query, *read.Holding, *read.Disclosure) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := readtest.New(t, 64)
+			w := readtest.NewIn(t, 64, form)
 			w.Break(f)
 			drafts := []*share.Draft{w.Draft(300), w.Draft(3000)}
 			b, err := w.Save(forged, w.Splitter().Split(drafts[0]), w.Splitter().Split(drafts[1]))
@@ -521,8 +537,10 @@ func (a avoiding) Ask(ctx context.Context, q *read.Query, want int, avoid quorum
 	return a.World.Ask(ctx, q, want, avoid)
 }
 
-func TestWhoMayRead(t *testing.T) {
-	w := readtest.New(t, 7)
+func TestWhoMayRead(t *testing.T) { sharetest.InBothForms(t, whoMayRead) }
+
+func whoMayRead(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 7, form)
 	drafts, b := w.Trade(7, 100)
 	// A bare threshold serves and withholds the same trades as a quorum, but proves no refusal.
 	for down, refusal := range map[quorum.Seats]code.Code{0: code.NotAuthorized, seats(0, 2): code.NotAuthorized, seats(0, 4): code.Unconfirmed} {

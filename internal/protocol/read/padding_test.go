@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 )
@@ -132,8 +133,10 @@ func TestLiarsCannotPadAReadByLendingOneRun(t *testing.T) {
 	t.Logf("the read took %d calls and %d bytes", source.calls, source.bytes)
 }
 
-func TestColumnsAreLentOneAtATime(t *testing.T) {
-	w := readtest.New(t, 64)
+func TestColumnsAreLentOneAtATime(t *testing.T) { sharetest.InBothForms(t, columnsAreLentOneAtATime) }
+
+func columnsAreLentOneAtATime(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 64, form)
 	id, b, faults := w.SaveJunkAmongLenders()
 	for _, f := range faults {
 		w.Break(f)

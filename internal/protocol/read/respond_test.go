@@ -45,8 +45,10 @@ func eachKind(do func(read.Secret, read.Text)) {
 	}
 }
 
-func TestAStrangerIsToldNothing(t *testing.T) {
-	w := readtest.New(t, 4)
+func TestAStrangerIsToldNothing(t *testing.T) { sharetest.InBothForms(t, aStrangerIsToldNothing) }
+
+func aStrangerIsToldNothing(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 4, form)
 	_, b := w.Trade(2, 100)
 	nothing := wire.Marshal(&read.Disclosure{Parts: []read.Part{{Verdict: read.Denied}}})
 	eachKind(func(secret read.Secret, text read.Text) {
@@ -71,7 +73,11 @@ func TestAStrangerIsToldNothing(t *testing.T) {
 // A commitment that copies a victim's R and names the attacker as its reader can
 // get into a batch, but never counts.
 func TestOnlyTradesThatCountAreServed(t *testing.T) {
-	w := readtest.New(t, 4)
+	sharetest.InBothForms(t, onlyTradesThatCountAreServed)
+}
+
+func onlyTradesThatCountAreServed(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 4, form)
 	drafts, _ := w.Trade(1, 100)
 	b, err := w.Save(0, w.Splitter().Split(w.Draft(100)), w.Splitter().Split(drafts[0]))
 	if err != nil {
@@ -101,8 +107,10 @@ func TestOnlyTradesThatCountAreServed(t *testing.T) {
 	}
 }
 
-func TestAnswersShowNoSecret(t *testing.T) {
-	w := readtest.New(t, 4)
+func TestAnswersShowNoSecret(t *testing.T) { sharetest.InBothForms(t, answersShowNoSecret) }
+
+func answersShowNoSecret(t *testing.T, form share.Form) {
+	w := readtest.NewIn(t, 4, form)
 	drafts, b := w.Trade(1, 100)
 	h, r := w.Holding(b, 1, 0), drafts[0].R
 	point, _ := r.Decode()

@@ -111,6 +111,14 @@ func New(t testing.TB, n quorum.Size) *World { return found(t, n, genesis.Versio
 // trades have the first form. It rises at the first Handover after Protocol is set.
 func AtSecondVersion(t testing.TB, n quorum.Size) *World { return found(t, n, 4) }
 
+// NewIn returns a World whose trades have a form.
+func NewIn(t testing.TB, n quorum.Size, form share.Form) *World {
+	if form == share.FirstForm {
+		return AtSecondVersion(t, n)
+	}
+	return New(t, n)
+}
+
 func found(t testing.TB, n quorum.Size, format int) *World {
 	g := &genesis.Genesis{Version: format, Name: "test", RoundSeconds: 900}
 	g.Authority = genesis.Authority{Threshold: 1, Keys: []sign.PublicKey{Authority.Public()}}
