@@ -17,8 +17,8 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-// findsBesideACopy has the reader of ann's first trade save one of its own with her tag. She then makes another.
-func findsBesideACopy(t *testing.T, g *grid, from uint64) {
+// tradeAroundACopy has the reader of ann's first trade save one of its own with her tag. She then makes another.
+func (g *grid) tradeAroundACopy() {
 	drafts, _ := g.Trade(1, 100)
 	copied := *drafts[0]
 	copied.Birth++
@@ -32,6 +32,10 @@ func findsBesideACopy(t *testing.T, g *grid, from uint64) {
 	copied.Sign(readtest.Counterparty, g.Genesis.ID())
 	g.save(&copied)
 	g.Trade(1, 100)
+}
+
+func findsBesideACopy(t *testing.T, g *grid, from uint64) {
+	g.tradeAroundACopy()
 	var last uint64
 	for e, err := range g.as(readtest.Author).Find(within(t, ample), from, false) {
 		if last = e.Position; err != nil || last == 2 {
@@ -59,6 +63,22 @@ func TestFindListsNoCopyOfATag(t *testing.T) {
 func TestFindListsNoCopyOfATagFromBeforeItsStart(t *testing.T) {
 	t.Parallel()
 	findsBesideACopy(t, newGrid(t), 2)
+}
+
+// Find lists this copy, since a tag of the first form hashes no ID. That is a stated limit, and this is its remedy.
+func TestFindVerifiedListsNoEarlierCopyFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	g := newEarlierGrid(t)
+	g.tradeAroundACopy()
+	g.rise()
+	var positions []uint64
+	for trade, err := range g.as(readtest.Author).FindVerified(within(t, ample), 2, false) {
+		g.must(err)
+		positions = append(positions, trade.Position)
+	}
+	if len(positions) != 1 || positions[0] != 3 {
+		t.Errorf("ann is called a party of the trades at %v", positions)
+	}
 }
 
 // draftNaming returns a sound trade to bob that one member has signed, and that names any read key as its author's.

@@ -49,6 +49,8 @@ func TestAnAuthorThatIsRetiredInFlightSavesNothing(t *testing.T) {
 	t.Parallel()
 	retiredInFlight(t, "ann", false, client.ErrUnknownMember, tipCalls)
 	retiredInFlight(t, "ann", false, client.ErrUnknownMember, tipCalls, rosterCalls, submits)
+	// Without the new roster she cannot tell this from TestRefusalsAloneCallNoTradeVoid.
+	retiredInFlight(t, "ann", false, client.ErrStaleRoster, tipCalls, rosterCalls)
 }
 
 // A trade counts only under the roster that its author has, so its verdict needs no other.

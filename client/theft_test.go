@@ -267,8 +267,11 @@ func TestAKeptDraftThatIsSavedLeavesTheOutbox(t *testing.T) {
 			outbox, _ := s.as(readtest.Author).Outbox(dir)
 			for _, want := range []int{1, 0} {
 				receipts, err := outbox.Flush(within(t, ample))
-				if errors.Is(err, client.ErrWrittenOff) && strings.HasSuffix(name, "written off") && want == 1 {
-					continue // the trade cannot be held against the order, which is a final answer too
+				if strings.HasSuffix(name, "written off") && want == 1 { // the trade cannot be held against the order
+					if !errors.Is(err, client.ErrWrittenOff) || !client.IsFinal(err) {
+						t.Fatalf("Flush gave %d receipts, and %v", len(receipts), err)
+					}
+					continue
 				}
 				if err != nil || len(receipts) != want {
 					t.Fatalf("Flush gave %d receipts, and not %d: %v", len(receipts), want, err)
