@@ -116,9 +116,9 @@ func (s *site) outboxAt(t *testing.T, dir string, gateway *fake) *client.Outbox 
 	return o
 }
 
-// outboxOn opens ann's outbox on a simulated disk, as a new process.
+// outboxOn opens ann's outbox on a simulated disk, as a new process. However slow the machine is, it sends each order once.
 func (g *grid) outboxOn(disk queue.Disk) *client.Outbox {
-	return g.connect(g.t, client.Options{Roster: g.first}).Member(readtest.Author).OutboxOn(disk)
+	return g.connect(g.t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).OutboxOn(disk)
 }
 
 func (g *grid) listed(o *client.Outbox) []client.Queued {

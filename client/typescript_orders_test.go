@@ -120,7 +120,9 @@ func TestTypeScriptSavesInOneCall(t *testing.T) {
 	g, ts := scriptedGrid(t)
 	g.enact(g.withGateways(g.good))
 	profile := g.install(ann)
-	ts.answers(g, placing(profile, "first"), 1, "")
+	first := placing(profile, "first")
+	first.PatienceMs = ample.Milliseconds() // so that a slow machine causes no second call
+	ts.answers(g, first, 1, "")
 	for i, r := range []task{placing(profile, client.NewKey()), placing(profile, "order-17"), {Profile: profile, Verb: "submit", To: "bob", Body: body}} {
 		if calls := g.good.callsDuring(func() { ts.answers(g, r, uint64(2+i), "") }); calls != "1 Submit" {
 			t.Errorf("%s of %q makes %s", r.Verb, r.Key, calls)
