@@ -32,7 +32,9 @@ We guessed that a newcomer for each client would be as much traffic as before. B
 The scene's gateways have files for about twice the clients in all, so connections were closed and dialled again. Handshakes took 36% of the load's CPU, and it sent its trades 17 s late.
 In `twice-no-roster` it was 51 s late, and had 10 s with no receipt.
 
-That heir asked for twenty times the old scene's calls, and a load that far behind measures the load. So it was replaced, and the product was not changed.
+The chosen heir is weaker than the old scenes in one way: at most 300 whole downloads run at once, where up to 3,000 could.
+
+The first heir asked for twenty times the old scene's calls, and a load that far behind measures the load. So it was replaced, and the product was not changed.
 **It is not known how much of that failure is the product's.** A crowd of newcomers as large as the grid deserves a run of its own, with the clients on other machines.
 
 ## What a change of roster now costs
@@ -41,3 +43,4 @@ Every member is refused once, fetches the change and splits again, all at the sa
 The backlog was cleared within 10 s of that.
 
 `twice-no-roster` with 300 newcomers had 46% of its capacity in its worst 10 s, against a limit of 80%. Its load was 31 s late on those four cores, so that run is no verdict.
+On about ten cores, with the load at most 2 s late at its p99, it had 49% and **failed**: the first 5 s after the change had 322 receipts a second, of a capacity of 1,529. `dip-no-roster` passed there.

@@ -75,7 +75,7 @@ func (o *Offices) Check(ctx context.Context, offices []Office, h *history.Histor
 				f.Add(officeSilent, "%s: %v", at.Name, err)
 			}
 			if at.Database == "" {
-				f.Skip("P46, by the tables of %s: they are on another machine, so only its statement was checked", at.Name)
+				f.Skip("P46, by the tables of %s: it does not run on this machine", at.Name)
 			} else if err := b.tables(ctx, at); err != nil {
 				f.Add(wrongTables, "%s: %v", at.Name, err)
 			}
