@@ -100,6 +100,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |
 | [retired-tests](retired-tests.md) | The tests that the journal cites and that are gone, with their heirs. |
+| [tests-of-version-4](tests-of-version-4.md) | A second reading of the tests that version 4 changed or deleted, and which of them are weaker. |
 | [closed-periods](closed-periods.md) | How a closed month is repeated when lost trades return. |
 | [urgent-renewals](urgent-renewals.md) | Which renewals need not wait, and why members never see version 3. |
 | [a-dealer-that-returns](a-dealer-that-returns.md) | Why a wiped dealer must still abstain. |
