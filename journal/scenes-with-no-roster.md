@@ -44,3 +44,23 @@ The backlog was cleared within 10 s of that.
 
 `twice-no-roster` with 300 newcomers had 46% of its capacity in its worst 10 s, against a limit of 80%. Its load was 31 s late on those four cores, so that run is no verdict.
 On about ten cores, with the load at most 2 s late at its p99, it had 49% and **failed**: the first 5 s after the change had 322 receipts a second, of a capacity of 1,529. `dip-no-roster` passed there.
+
+## Which part costs what
+
+On quiet cores `twice-no-roster` failed too, with 49%. So its two troubles were played apart. Each row is one run, on 8 cores but where it says 10.
+
+| Build and scene | Receipts a second in seconds 10 to 15 | In the worst 10 s | The capacity that it is held against | The load's p99 of lateness |
+|---|---|---|---|---|
+| d4cfc1f8, its own `twice-no-roster`, 10 cores | 1,058 | 1,383 | 1,180 | 3 ms |
+| d4cfc1f8, `twice`, 10 cores | 1,084 | 1,361 | 1,410 | 0.3 s |
+| Version 4, `twice` | 995 | 1,128 | 1,417 | 1.2 s |
+| Only the newcomers | 1,126 | 1,180 | 1,540 | 3.2 s |
+| Only the newcomers, 10 cores | 1,025 | 1,344 | 1,576 | 49 ms |
+| Only the two changes of roster | 468 | 1,091 | 1,371 | 0.7 s |
+| Both, 10 cores | 322 | 753 | 1,529 | 2.0 s |
+| Both | 301 | 780 | 1,613 | 2.1 s |
+
+- The changes alone refused 3,022 splits as stale, and beside the newcomers 10,822. We take it that the downloads lengthen the queue that the second change then ends, but no trace was taken.
+- The old scene had a lower yardstick than it seemed. It measured the capacity while its clients downloaded, which is why it passed with 117%. The heir is stricter in that, but misses the old yardstick too.
+- Our first guess was that members' small changes waited behind the newcomers' pieces. They do not: a change of up to 4 KiB is not paced.
+- The scene would pass most of the time without the change of roster. A second reader, a model, judged that this would be no heir, since no trader would then lack the roster. So the scene stays, and fails by [bug 834](bugs/834-a-change-of-roster-in-an-overload.md).

@@ -76,6 +76,18 @@ Four of those calls are the look-ups and reads by which both parties rebuild a d
 With no hearing, 200 real clients made 2,360 deals at **1.003 calls each**, with a median wait of 86 ms. That run had 20 million aged IDs, which took about 18 s to build.
 A member of a silent office waits out `office.Client.Wait`, which is 30 s, before it turns to another.
 
+## On an idle machine
+
+[The manual](../docs/performance.md#whole-deals) has the waits. These are the same runs' microseconds of CPU for a deal, three of each, on 32 cores without IFMA.
+
+| | Dealers | Gateways | Clients | Office |
+|---|---|---|---|---|
+| 500 a second, heard by polls | 28,029 to 29,935 | 4,044 to 4,077 | 16,384 to 16,452 | 3,197 to 3,333 |
+| 2,000 a second, unheard | 6,602 to 6,763 | 756 to 765 | 4,729 to 4,849 | |
+
+Hearing by polls costs a client over three times what the deal does. The dealers took 13 to 15 cores at both rates, and about 13 at 3,000 bare trades a second. So at these rates most of their cost is probably for blocks, batches and proofs as such,
+and a figure for each deal says little until the machine is full.
+
 ## What went wrong
 
 - With distances, no member heard anything, though every trade was saved. The lab's own link was at fault: [bug 790](bugs/790-a-slow-link-lost-its-last-bytes.md).

@@ -52,11 +52,12 @@ class Scene:
     one_core: bool = False  # wide links, and one core for all nodes and gateways
     no_roster: bool = False  # at BEGIN the roster changes, so all clients lack the one in force, and newcomers keep fetching all of it
     aged: bool = False  # clients turn a minute old at about second 15, when their background checks fall due
+    known_bug: int = 0  # the open bug in journal/bugs by which this overload misses its limit before END
 
 
 SCENES = {
     "cpu": Scene("CPU binds, and the load is twice the capacity", overload=2, one_core=True),
-    "twice-no-roster": Scene("twice the capacity, while aged clients and newcomers lack the roster", overload=2, no_roster=True, aged=True),
+    "twice-no-roster": Scene("twice the capacity, while aged clients and newcomers lack the roster", overload=2, no_roster=True, aged=True, known_bug=834),
     "calm-no-roster": Scene("aged clients and newcomers lack the roster, and there is no other trouble", no_roster=True, aged=True),
     "fivefold": Scene("five times the capacity", overload=5),
     "twice": Scene("twice the capacity", overload=2),
@@ -246,6 +247,13 @@ def misses_under_overload(o: Outcome, begin: int, seconds: int, capacity: float)
     return [f"receipts fell to {worst} a second"] if worst < SHARE_OF_CAPACITY * capacity else []
 
 
+def misses_beyond_known_bug(o: Outcome, bug: int, seconds: int, capacity: float) -> list[str]:
+    """The bug's symptom is a dip that has passed by END. Anything worse is another fault."""
+    later = o.rate(END, seconds)
+    print(f"  EXPECTED TO FAIL by bug {bug}; from second {END} on it had {100 * later / capacity:.0f}% of the capacity")
+    return [f"receipts stayed at {later} a second"] if later < SHARE_OF_CAPACITY * capacity else []
+
+
 def misses_in_recovery(o: Outcome, seconds: int, load: float) -> list[str]:
     misses = []
     # Arrivals are random, so with no backlog the receipts can be a little under the load.
@@ -281,6 +289,8 @@ def play_scene(args: argparse.Namespace, name: str) -> bool:
     outcome = run(args, name, gateways, [dict(seconds=seconds, rate=rate) for seconds, rate in rates])
     describe(outcome, args.seconds)
     misses = misses_under_overload(outcome, END if scene.stall else BEGIN, args.seconds, capacity) if overload else misses_in_recovery(outcome, args.seconds, load)
+    if misses and scene.known_bug and args.known_bugs:
+        misses = misses_beyond_known_bug(outcome, scene.known_bug, args.seconds, capacity)
     misses += (outcome.report["violations"] or []) + [unmet for unmet in outcome.report["unmet"] if unmet.startswith("fault")]
     print("  FAILED: " + "; ".join(misses) if misses else "  ok")
     return not misses
@@ -316,6 +326,7 @@ def main() -> None:
     # --settle shows whether settlement gets through. It is off because the follower's reads then fill one
     # gateway's uplink, which hides the capacity. Turn it on after changing how reads are admitted (journal/collapse.md).
     parser.add_argument("--settle", action="store_true", help="settlement follows the load")
+    parser.add_argument("--known-bugs", action="store_true", help="a scene may miss its limit in the way that its open bug does")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="a folder for each scene's report, metrics and logs")
     parser.add_argument("--isolated", help=argparse.SUPPRESS)
     args = parser.parse_args()

@@ -669,3 +669,4 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | Bug | Title | Status |
 |---|---|---|
 | [833](833-the-labs-adversary-unsealed-no-keyed-share.md) | The lab's adversary unsealed no share of the keyed form | fixed |
+| [834](834-a-change-of-roster-in-an-overload.md) | A change of roster in an overload halves saving for ten seconds | open |

@@ -1,10 +1,12 @@
 package pipeline
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
@@ -61,6 +63,30 @@ func TestAChangeOfRosterFailsEveryTradeAtOnceAndHasEveryBatchListed(t *testing.T
 			t.Fatalf("with a change at %v, %d trades were stale, and %d of %d batches listed by %d offers", at, stale, len(s.listed), len(s.batches), s.offered)
 		}
 	}
+}
+
+// The work on a trade that was dealt is lost if a change of roster ends it. In an overload that is seconds of the links' time.
+func TestAChangeOfRosterWastesNoTradeThatWasDealt(t *testing.T) {
+	knownbug.Fails(t, 834, `dealt in vain`, func(t *testing.T) {
+		s := newSim(t, sharetest.New(t, 7), 1)
+		s.splitUnder(1)
+		s.load(2000, 600*time.Millisecond)
+		s.after(202*time.Millisecond, func() { // just after a beat
+			s.p.NoteRoster(2)
+			s.step()
+			s.splitUnder(2)
+		})
+		s.run()
+		wasted := 0
+		for _, trade := range slices.Concat(s.batches...) {
+			if s.outcomes[trade] == code.StaleRoster {
+				wasted++
+			}
+		}
+		if wasted > 0 {
+			t.Errorf("%d trades were dealt in vain", wasted)
+		}
+	})
 }
 
 func TestATradeOfAnEarlierRosterIsNotQueued(t *testing.T) {
