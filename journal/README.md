@@ -189,6 +189,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |
 | [testing-billing-rosters-anchors](testing-billing-rosters-anchors.md) | What an independent tester broke in those three, and what held. |
 | [testing-escrow](testing-escrow.md) | Attempts on the vault key, a saved trade and a draw: five faults, and what held. |
+| [testing-mounts-and-archives](testing-mounts-and-archives.md) | What an independent tester broke in erasure, archives and the count of lost trades: five faults, and what held. |
 | [testing-order-keys](testing-order-keys.md) | What an independent tester broke in order keys, deals and the upgrade to version 4: twelve bugs, and what held. |
 | [testing-the-upgrade](testing-the-upgrade.md) | An independent tester's upgrade by the guides and back, races between the two clients, and whether the lab's figures for deals are honest. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
