@@ -64,3 +64,15 @@ On quiet cores `twice-no-roster` failed too, with 49%. So its two troubles were 
 - The old scene had a lower yardstick than it seemed. It measured the capacity while its clients downloaded, which is why it passed with 117%. The heir is stricter in that, but misses the old yardstick too.
 - Our first guess was that members' small changes waited behind the newcomers' pieces. They do not: a change of up to 4 KiB is not paced.
 - The scene would pass most of the time without the change of roster. A second reader, a model, judged that this would be no heir, since no trader would then lack the roster. So the scene stays, and fails by [bug 834](bugs/834-a-change-of-roster-in-an-overload.md).
+
+## All scenes on version 4
+
+One whole run of `make test-collapse` on 32 cores passed eleven scenes and failed two. Some tests of disks ran beside its first minutes.
+
+| Scene | The worst 10 s, as a share of the capacity | Verdict |
+|---|---|---|
+| `twice-no-roster` | 55% of 1,549 a second | Failed, by bug 834 |
+| `cpu` | 62% of 2,977 a second | Failed, as it did before version 4, by [bug 232](bugs/232-the-start-of-an-overload-of-cpu.md) |
+| `fivefold` | 86% of 1,423 a second | Passed |
+| `twice` | 93% of 1,396 a second | Passed |
+| `stall` | 103% of 1,392 a second | Passed |
