@@ -80,3 +80,18 @@ The command said so, but the harness kept no error. It now hands the roster out,
 
 A script that kills two dealers and starts them beside a silent mount failed once at 2cf393d5, and passed twelve more runs. Beside four writers that kept the disk busy it failed three of twelve, and each log said `address already in use`.
 The script takes a process for dead once its command line is empty. Its sockets outlast that, we suppose while a thread waits in a sync. The node's refusal is right, and the script is unchanged.
+
+## The node's tests starved one another
+
+Six tests of `internal/node` failed together in a whole run at e97ddd97. Five ran out of their 90 s, and one found secrets after 5 s. Clusters that share nothing but the process stood still for about ten seconds at a time, and woke in the same instant.
+
+The package does most of that to itself. Each row is one raced run of it alone, on 32 idle cores.
+
+| Clusters at once | The package | Its longest test | CPU in the kernel | The longest collection |
+|---|---|---|---|---|
+| 32, the default | 165 s | 85 s | 1,005 s | 1.8 s |
+| 11 | 127 s | 21 s | 266 s | 0.2 s |
+
+So it had 5 s to spare with no neighbours, and it ran beside five other packages. Our first guess was that every erasure waits for a collection of the shared heap, but no collection was long enough. We now suppose that the threads contend for the process's one address space in the kernel. No profile was taken.
+
+`test-go-node` now runs the package by itself, with one cluster for three cores. No test and no limit was changed.
