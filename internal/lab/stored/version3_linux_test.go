@@ -8,19 +8,36 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/ops/devnet"
+	genesisfile "tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/archive/s3"
+	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/oldrefs"
+	"tidewater.example/sealed/internal/storage/volume"
 )
 
-// testdata/make-version-3.sh says what this archive holds.
+// testdata/make-version-3.sh and make-version-3-caches.sh say what these archives hold.
 const (
 	version3     = "testdata/version-3.tar.gz"
 	version3Hash = "d9469c74a601886f2b3c2cc792463031382cf16f64fae8712d748a489a7da5e2"
+
+	version3Caches     = "testdata/version-3-caches.tar.gz"
+	version3CachesHash = "de3216434c3fa05e1312c2f321021351596116ec9b607b0f8c2589174b84f23c"
 )
 
-func TestALedgerOfFormatVersion3OpensWhole(t *testing.T) {
+// unpackVersion3 unpacks the ledger, and over it the files that only a larger one has.
+func unpackVersion3(t *testing.T) {
 	requireUnchanged(t, version3, version3Hash)
+	requireUnchanged(t, version3Caches, version3CachesHash)
+	caches, err := filepath.Abs(version3Caches)
+	check(t, err)
+	unpack(t, version3)
+	run(t, "tar", "--extract", "--no-same-owner", "--file", caches)
+}
+
+func TestALedgerOfFormatVersion3OpensWhole(t *testing.T) {
 	isolated(t, func(t *testing.T) {
-		unpack(t, version3)
+		unpackVersion3(t)
 		trades := listedTrades(t, 7)
 		verifyEach(t, trades)
 		run(t, "sealed", "verify", genesis, "--anchor", "anchor.json", trades[0].receipt)
@@ -57,6 +74,33 @@ func TestALedgerOfFormatVersion3OpensWhole(t *testing.T) {
 		resumeShards(t)
 		auditEachNode(t)
 	})
+}
+
+func TestThePinsOfFormatVersion3AreRead(t *testing.T) {
+	dir := t.TempDir()
+	for _, archive := range []string{version3, version3Caches} {
+		run(t, "tar", "--extract", "--no-same-owner", "--file", archive, "--directory", dir)
+	}
+	t.Setenv("AWS_ACCESS_KEY_ID", "none")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "none")
+	bucket, err := s3.Open("s3://sealed/n0?endpoint=http://127.0.0.1:1") // no request is made
+	check(t, err)
+	g, err := genesisfile.Load(filepath.Join(dir, "run/genesis.json"))
+	check(t, err)
+	history := filepath.Join(dir, "run/data/n0/history")
+	catalogue := volume.ReadCatalogue(disk.OS, history)
+	if catalogue.Len() != 14 {
+		t.Fatalf("the catalogue has %d volumes", catalogue.Len())
+	}
+	site := cold.NewReader(g, catalogue, bucket).KeepPins(disk.OS, history).Sites[0]
+	for number := range catalogue.Len() {
+		for _, kind := range []volume.Kind{volume.Common, volume.Seals, 0} {
+			pinned, known := site.Pinned(catalogue.At(number), kind)
+			if !known || pinned.Version != fmt.Sprintf("%d.%d", number, kind) || pinned.Size != 1000+int64(number) {
+				t.Errorf("file %v of volume %d has the pin %+v (%t)", kind, number, pinned, known)
+			}
+		}
+	}
 }
 
 // retryCases repeats the orders that left the rarer files in the outboxes.

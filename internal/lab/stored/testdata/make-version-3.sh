@@ -4,8 +4,7 @@
 #	make-version-3.sh CHECKOUT EARLIER OUT.tar.gz
 #
 # CHECKOUT is of commit d4cfc1f8, and EARLIER of e4252846. Every key in the archive was made for it, and guards nothing.
-# It lacks two kinds of file, both of them caches: a node's pins-*, which only an archive in an S3 bucket has,
-# and an outbox's stamp.index, which comes with its 131,072nd trade.
+# make-version-3-caches.sh adds the two kinds of file that so small a ledger lacks.
 set -euo pipefail
 checkout=$(realpath "$1") earlier=$(realpath "$2") out=$(realpath "$3") work=$(mktemp -d)
 [ "$(git -C "$checkout" rev-parse --short=8 HEAD)" = d4cfc1f8 ]
