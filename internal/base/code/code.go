@@ -39,6 +39,7 @@ const (
 	ExpiredOffer    Code = "expired_offer"   // an offer's deadline has passed
 	ForeignOffer    Code = "foreign_offer"   // an offer is meant for another member or ledger
 	BadInbox        Code = "bad_inbox"       // the ledger contradicts a page of an office's inbox
+	ExpiredCursor   Code = "expired_cursor"  // an office no longer keeps the proof of a trade after a watch's cursor
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong
 	Damaged         Code = "damaged"         // one of a member's own files fails its checksum, so its trade is in doubt
 	MalformedTrade  Code = "malformed_trade" // saved, but its author did not make it by the rules

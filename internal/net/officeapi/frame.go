@@ -1,0 +1,106 @@
+package officeapi
+
+import (
+	"encoding/binary"
+	"io"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+)
+
+// A Message is what one frame of a watch holds. A member sends a *Watch and then *Ping.
+// An office sends *Pong, *Record, *Placement, *Step, *Committee and *Refusal.
+type Message interface {
+	wire.Value
+	kind() kind
+}
+
+// A kind is the first byte of a frame. Four more give the length of the message that follows.
+type kind uint8
+
+const (
+	kindWatch kind = iota + 1
+	kindPing
+	kindPong
+	kindRecord
+	kindPlacement
+	kindStep
+	kindCommittee
+	kindRefusal
+)
+
+func (*Watch) kind() kind     { return kindWatch }
+func (*Ping) kind() kind      { return kindPing }
+func (*Pong) kind() kind      { return kindPong }
+func (*Record) kind() kind    { return kindRecord }
+func (*Placement) kind() kind { return kindPlacement }
+func (*Step) kind() kind      { return kindStep }
+func (*Committee) kind() kind { return kindCommittee }
+func (*Refusal) kind() kind   { return kindRefusal }
+
+const (
+	headerBytes    = 5
+	maxMemberBytes = 64
+	maxOfficeBytes = 128 << 10
+)
+
+// AppendFrame appends the frame of a message.
+func AppendFrame(buf []byte, m Message) []byte {
+	start := len(buf)
+	buf = wire.Append(append(buf, byte(m.kind()), 0, 0, 0, 0), m)
+	binary.BigEndian.PutUint32(buf[start+1:], uint32(len(buf)-start-headerBytes))
+	return buf
+}
+
+// ReadFromMember reads one frame that a member has sent, and no byte beyond it. It fails with code.Malformed, or as r does.
+func ReadFromMember(r io.Reader) (Message, error) {
+	return readFrame(r, maxMemberBytes, func(k kind) Message {
+		switch k {
+		case kindWatch:
+			return new(Watch)
+		case kindPing:
+			return new(Ping)
+		}
+		return nil
+	})
+}
+
+// ReadFromOffice is ReadFromMember for the other direction. The message shares no memory with any other.
+func ReadFromOffice(r io.Reader) (Message, error) {
+	return readFrame(r, maxOfficeBytes, func(k kind) Message {
+		switch k {
+		case kindPong:
+			return new(Pong)
+		case kindRecord:
+			return new(Record)
+		case kindPlacement:
+			return new(Placement)
+		case kindStep:
+			return new(Step)
+		case kindCommittee:
+			return new(Committee)
+		case kindRefusal:
+			return new(Refusal)
+		}
+		return nil
+	})
+}
+
+func readFrame(r io.Reader, limit uint32, blank func(kind) Message) (Message, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	m, size := blank(kind(header[0])), binary.BigEndian.Uint32(header[1:])
+	if m == nil || size > limit {
+		return nil, code.Malformed.Errorf("a watch has no frame of kind %d and %d bytes in this direction", header[0], size)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r, data); err != nil {
+		return nil, err
+	}
+	if err := wire.Unmarshal(data, m); err != nil {
+		return nil, code.Malformed.Errorf("a watch's frame of kind %d: %v", header[0], err)
+	}
+	return m, nil
+}
