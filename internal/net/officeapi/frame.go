@@ -9,7 +9,7 @@ import (
 )
 
 // A Message is what one frame of a watch holds. A member sends a *Watch and then *Ping.
-// An office sends *Pong, *Record, *Placement, *Step, *Committee and *Refusal.
+// An office sends *Pong, *Record, *Block, *Batch, *Step, *Committee and *Refusal.
 type Message interface {
 	wire.Value
 	kind() kind
@@ -23,7 +23,8 @@ const (
 	kindPing
 	kindPong
 	kindRecord
-	kindPlacement
+	kindBlock
+	kindBatch
 	kindStep
 	kindCommittee
 	kindRefusal
@@ -33,7 +34,8 @@ func (*Watch) kind() kind     { return kindWatch }
 func (*Ping) kind() kind      { return kindPing }
 func (*Pong) kind() kind      { return kindPong }
 func (*Record) kind() kind    { return kindRecord }
-func (*Placement) kind() kind { return kindPlacement }
+func (*Block) kind() kind     { return kindBlock }
+func (*Batch) kind() kind     { return kindBatch }
 func (*Step) kind() kind      { return kindStep }
 func (*Committee) kind() kind { return kindCommittee }
 func (*Refusal) kind() kind   { return kindRefusal }
@@ -73,8 +75,10 @@ func ReadFromOffice(r io.Reader) (Message, error) {
 			return new(Pong)
 		case kindRecord:
 			return new(Record)
-		case kindPlacement:
-			return new(Placement)
+		case kindBlock:
+			return new(Block)
+		case kindBatch:
+			return new(Batch)
 		case kindStep:
 			return new(Step)
 		case kindCommittee:

@@ -30,8 +30,8 @@ func TestAFrameIsReadOnlyWholeAndInItsOwnDirection(t *testing.T) {
 		check(m, ReadFromMember, ReadFromOffice)
 	}
 	for _, m := range []Message{
-		&Pong{Position: 3}, &Record{Position: 4, Proof: make([]byte, MaxProofPart)}, &Placement{make([]byte, MaxProofPart)},
-		&Step{}, &Committee{make([]byte, ledger.MaxProvenCommittee)}, &Refusal{Reason: code.ExpiredCursor},
+		&Pong{Position: 3}, &Record{Position: 4, Proof: make([]byte, MaxProofPart)}, &Block{[]byte{1}}, &Batch{[]byte{2}},
+		&Step{[]byte{3}}, &Committee{make([]byte, ledger.MaxProvenCommittee)}, &Refusal{Reason: code.ExpiredCursor},
 	} {
 		check(m, ReadFromOffice, ReadFromMember)
 	}

@@ -35,10 +35,8 @@ type Watch struct {
 	Ledger digest.Hash
 	// After is the cursor. The member has had all its trades up to this position, which may lie ahead of this office.
 	After uint64
-	// Epoch is that of the committee whose Summary the member holds. It gets a Step to each later one, or none if this is zero.
+	// Epoch is that of the latest committee that the member trusts. If it is zero, the first Committee takes that place.
 	Epoch uint64
-	// OwnProofs asks for proofs of the trades that the member is only the author of, too.
-	OwnProofs bool
 	// Unproved asks for a Record with no proof, in place of code.ExpiredCursor, where the office keeps that proof no longer.
 	Unproved bool
 }
@@ -56,6 +54,8 @@ type Pong struct {
 	Position uint64
 	// TimeMs says that no trade after Position is or will be in a block dated earlier. It is zero while that is unknown.
 	TimeMs uint64
+	// Epoch is that of the block of that time, or zero. The stream has led the member to its committee.
+	Epoch uint64
 	// Roster is the newest that the office has seen in force.
 	Roster ledger.RosterRef
 	// StaleMs is how long ago the office last knew, by a quorum's word, that it held the whole ledger. A healthy
@@ -71,25 +71,27 @@ type Record struct {
 	Repeats  uint64 // the position that accepted this deal first, if that is another
 	EndedBy  uint64 // the position that had cancelled or voided this deal when the office made the record
 
-	// Counterparty says that the trade was sent to the member's name. Otherwise the member is only its author.
-	Counterparty bool
 	// Returned marks a trade that was written off when the stream passed it, and has been recovered. It is the only
 	// kind that comes out of order, it does not move the cursor, and it may be sent again on a later watch.
 	Returned bool
 
-	// Proof is the trade's own part of its proof. The rest is in the last Placement, whose epoch is that of the last Committee.
-	// It is empty if the member is only the author and has not set OwnProofs, or if it has set Unproved and the proof has expired.
+	// Proof is the trade's own part of its proof. The rest is in the last Committee, Block and Batch.
+	// It is empty only if the Watch has set Unproved, and the office keeps the proof no longer.
 	Proof []byte
 }
 
-// A Placement is the part of a proof that all trades of one batch share. It holds until the next Placement.
-type Placement struct{ Shared []byte }
+// A Block is the part of a proof that all trades of one block share. It holds until the next Block.
+type Block struct{ Shared []byte }
 
-// A Step closes the epoch that the Watch, or the Step before it, has reached. Steps come before any Committee that needs them, and otherwise with a Pong.
-type Step struct{ ledger.KeyedStep }
+// A Batch is the part of a proof that all trades of one batch share. It holds until the next Batch.
+type Batch struct{ Shared []byte }
 
-// A Committee is an encoded ledger.ProvenCommittee. It comes before the first Placement of its epoch, and holds until the next
-// Committee. It is of an earlier epoch than the Steps have reached only for a Returned trade, or if the Watch's Epoch was ahead of its cursor.
+// A Step is the handover to the epoch after the latest that the member trusts. Steps come
+// before a Pong of a later epoch, and before a Committee that is more than one epoch ahead.
+type Step struct{ Encoded []byte }
+
+// A Committee is an encoded ledger.ProvenCommittee. It comes before the first proof of its epoch, and holds until the next Committee.
+// It is older than the latest that the member trusts only for a Returned trade, or if the Watch's Epoch was ahead of its cursor.
 type Committee struct{ Proven []byte }
 
 // A Refusal ends the stream.
@@ -110,7 +112,6 @@ func (w *Watch) Code(c *wire.Codec) {
 	w.Ledger.Code(c)
 	c.U64(&w.After)
 	c.U64(&w.Epoch)
-	c.Bool(&w.OwnProofs)
 	c.Bool(&w.Unproved)
 }
 
@@ -124,6 +125,7 @@ func (p *Ping) Code(c *wire.Codec) {
 func (p *Pong) Code(c *wire.Codec) {
 	c.U64(&p.Position)
 	c.U64(&p.TimeMs)
+	c.U64(&p.Epoch)
 	p.Roster.Code(c)
 	c.U64(&p.StaleMs)
 }
@@ -135,13 +137,18 @@ func (r *Record) Code(c *wire.Codec) {
 	c.U64(&r.TimeMs)
 	c.U64(&r.Repeats)
 	c.U64(&r.EndedBy)
-	c.Bool(&r.Counterparty)
 	c.Bool(&r.Returned)
 	c.Bytes(&r.Proof, MaxProofPart)
 }
 
 // Code implements wire.Value.
-func (p *Placement) Code(c *wire.Codec) { c.Bytes(&p.Shared, MaxProofPart) }
+func (b *Block) Code(c *wire.Codec) { c.Bytes(&b.Shared, MaxProofPart) }
+
+// Code implements wire.Value.
+func (b *Batch) Code(c *wire.Codec) { c.Bytes(&b.Shared, MaxProofPart) }
+
+// Code implements wire.Value.
+func (s *Step) Code(c *wire.Codec) { c.Bytes(&s.Encoded, MaxProofPart) }
 
 // Code implements wire.Value.
 func (p *Committee) Code(c *wire.Codec) { c.Bytes(&p.Proven, ledger.MaxProvenCommittee) }
