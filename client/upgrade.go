@@ -49,7 +49,7 @@ type UpgradeReport struct {
 	LostKeys []PublicKey
 
 	// Unnamed counts the trades that the search found with no reference. Either they were saved without one, or
-	// release 8315baf saved them and their slips are lost. ForeignSlips counts slips of another member or ledger.
+	// release 0.1.0 saved them and their slips are lost. ForeignSlips counts slips of another member or ledger.
 	Unnamed, ForeignSlips int
 }
 

@@ -398,7 +398,7 @@ verified block (`TestStandbysConfirmARevocation`).
 | P25 | A removed member or gateway is refused, and saved trades stay. Settlement judges each trade by the keys that held at its block, or stops and says why. No key passes to another name. | The transcripts `grants.txt`, `newcomers.txt`, `settlement.txt`, `first-roster.txt`, `stale-roster.txt` and `replaced-key.txt` in `cmd/sealed/testdata`; `TestACardNeedsItsKeysAndARetiredKeyStaysBound`, `TestGatewaysCannotPassOffAnotherRoster`, `TestARosterFromAnAbandonedOneChangesNoVerdict` |
 | P26 | A member that crashes saves a trade once under its reference. A killed settlement misses and repeats nothing. A damaged key file, genesis, slip or line of settlement is refused by name. | `TestAnOutboxSavesOnce`, `TestACrashLeavesNoTradeInTheOutboxForGood`, `TestAFileCutAnywhereIsFinishedTheSame`, `TestEveryBitOfAKeyFileIsChecked`, `TestNoFlippedBitSurvivesAResumption`, the transcript `damaged-files.txt` |
 | P27 | A node mends damaged records by itself, old ones within a pass of its scrub and with no reader. It is not ready while it knows of a hole. A batch that is lost for good stops no sitting committee, stops handovers only until the authority writes it off, and is named by every settlement. | `TestAFlippedBitInTheLogCostsOneRecord`, `TestRunbook`, `TestABitInEveryFile`, `TestScatteredBlocks`, `TestScatteredNotes`, `TestScatteredFormat`, `TestReadErrors`, `TestTheScrubMendsColdRotWithNoReader`, `TestADealerMendsAHoleOfManyColdBlocks`, `TestALostBatchIsWrittenOff` |
-| P28 | After [the upgrade from 8315baf](../docs/runbook.md#upgrade-from-8315baf), nodes and gateways can be upgraded one at a time, under load. The [version of the protocol](../docs/spec/versions.md) then rises only by a decree and the offers of all winners. A rolling upgrade loses and refuses no trade. A build that is too old stops and says what to install, blames nobody, and stops on nobody's mere word. | `TestTheVersionRisesOnlyByDecreeAndEveryOffer`, `TestLiarsCannotRaiseTheVersionBeyondTheHonest`, `TestOnlyAProvenVersionStopsAMember`; `TestARollingUpgradeLosesNoTrade`, on two real builds; `TestRunbook` |
+| P28 | After [the upgrade from 8315baf](../docs/runbook.md#upgrade-from-010), nodes and gateways can be upgraded one at a time, under load. The [version of the protocol](../docs/spec/versions.md) then rises only by a decree and the offers of all winners. A rolling upgrade loses and refuses no trade. A build that is too old stops and says what to install, blames nobody, and stops on nobody's mere word. | `TestTheVersionRisesOnlyByDecreeAndEveryOffer`, `TestLiarsCannotRaiseTheVersionBeyondTheHonest`, `TestOnlyAProvenVersionStopsAMember`; `TestARollingUpgradeLosesNoTrade`, on two real builds; `TestRunbook` |
 | P29 | An unused copy of a node is worth nothing two rounds later. A node whose key is used by another, lost or restored raises an alarm, and one command of its operator cures that. A node whose data folder is wiped or rolled back returns with no operator. [Who counts among the 21](../docs/threat-model.md#who-counts-among-the-21). *Broken* by a copy of an ex-dealer that is cut off ([bug 94](bugs/94-an-ex-dealer-keeps-its-share.md)). | `TestAnOldCopyOfAKeyFileGetsNothing`, `TestAFreshCopyRaisesTheAlarmAndTheResetEvictsIt`, `TestTheCommandOfTheAlarmBeatsAThiefWhoKeepsRekeying`, `TestPowerFailsAtEveryWriteOfARekey`, `TestADataFolderThatIsLostNeedsNoOperator`, `TestEveryoneReturnsWhenNoKeyThatTheyKnowIsLeft`, `TestRunbook`, the transcript `keys.txt`. In the lab, a [moving attacker](../docs/lab.md#a-moving-attacker) holds 21 seats of every committee and opens nothing, and [every run checks the nodes' keys](../internal/lab/check/doc.go). Planted: the ratchet is taken out, which opens the vault; a replaced key stays in the key file; a restart locks a node out; a node rekeys only when it offers. In simulation: `TestHeists`, `TestOldCopiesWinNoShares`, `TestACopiedNodeKeyForgesNoAccept`, `TestEveryFlawIsCaught` |
 | P36 | Nobody has to trust whoever [assembles genesis](../docs/operators.md#2-anyone-assembles-the-terms). If one operator is honest, nobody can choose the founders: withholding a reveal only forces a new ceremony. | `TestAnAssemblerCannotCheatUnseen`, `TestDescriptorsCannotBeForged`, `TestTheLastDescriptorCannotPickTheFounders`, `TestAWithheldRevealBuysOnlyANewCeremony` |
 | P37 | Anyone can [audit](../docs/operators.md#audit) a node's ledger from genesis, with no secret. The audit catches even a quorum that signed an invalid block, and a node that stops short of the proven tip. | `TestAnHonestLedgerPasses`, `TestAQuorumsForgeriesAreCaught`, `TestANodesForgeriesAreCaught`, `TestANodeIsHeldToTheProvenTip`. *Broken* by a flood that keeps auditors away from the node ([bug 69](bugs/69-one-host-crowds-links.md)) |

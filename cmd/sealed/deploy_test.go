@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -116,6 +117,21 @@ func TestTheRunbookFitsTheUnit(t *testing.T) {
 	for line := range strings.Lines(runbook) {
 		if strings.Contains(line, "set `dir`") && !strings.Contains(line, "ReadWritePaths=") {
 			t.Errorf("the unit forbids this step: %s", line)
+		}
+	}
+}
+
+// No systemd runs here, so this expands the unit's command as systemd would, and has it print its arguments.
+func TestTheUnitRunsSeveralProcessesOfARole(t *testing.T) {
+	command := regexp.MustCompile(`(?m)^ExecStart=/bin/sh -c '(.*)'$`).FindStringSubmatch(readFile(t, "../../deploy/sealed@.service"))
+	if command == nil {
+		t.Fatal("the unit has no such command")
+	}
+	for instance, role := range map[string]string{"node": "node", "office": "office", "node-2": "node", "gateway-north-1": "gateway"} {
+		script := strings.NewReplacer("%i", instance, "%%", "%", "$$", "$", "/usr/local/bin/sealed", "echo").Replace(command[1])
+		said, err := exec.Command("/bin/sh", "-c", script).Output()
+		if want := role + " --config /etc/sealed/" + instance + "/config.toml\n"; err != nil || string(said) != want {
+			t.Errorf("sealed@%s runs sealed %q (%v)", instance, said, err)
 		}
 	}
 }

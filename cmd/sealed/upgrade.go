@@ -71,7 +71,7 @@ func explainUpgrade(w io.Writer, report *client.UpgradeReport) {
 	}
 	if report.Unnamed > 0 {
 		fmt.Fprintf(w, "%d of the member's trades have no reference that is known, as is right for any that was saved without one. "+
-			"If release 8315baf saved some through another outbox, run this again with --outbox.\n", report.Unnamed)
+			"If release 0.1.0 saved some through another outbox, run this again with --outbox.\n", report.Unnamed)
 	}
 	if report.ForeignSlips > 0 {
 		fmt.Fprintf(w, "%d slips are of another member or ledger, and were left out.\n", report.ForeignSlips)

@@ -80,8 +80,11 @@ func TestThePackagesSaveAndReadATrade(t *testing.T) {
 		tar -xzf dist/sealed_*_linux_$ARCH.tar.gz
 		diff -r sealed_*/bin root/usr/bin
 		ls sealed_*/LICENSE {sealed_*,root/usr/share/doc/sealed}/licences/{go,uplot,github.com/cockroachdb/pebble/v2}/LICENSE
+		diff -r --exclude '*.go' "$CHECKOUT/docs" root/usr/share/doc/sealed/docs
+		diff -r sealed_*/docs root/usr/share/doc/sealed/docs
+		[[ $(dpkg-deb -f dist/sealed_*_$ARCH.deb Version) = $(bin/sealed --version | grep -oP '^sealed \K[0-9.]+')* ]]
 		for unit in root/usr/lib/systemd/system/{sealed@,sealed-agent}.service; do
-			test -f root$(grep -oP '^ExecStart=\K\S+' $unit)
+			test -f root$(grep -oP '^ExecStart=(.* exec )?\K\S+' $unit)
 			grep "^u $(grep -oP '^User=\K.+' $unit) " root/usr/lib/sysusers.d/sealed.conf
 		done`, "")
 	t.Run("and follow the guides while the consortium changes", func(t *testing.T) {

@@ -10,6 +10,10 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
+// Release is the number of the release that this source is, or leads up to. The changelog's first entry and the
+// TypeScript package have the same number, and tools/dist reads it here.
+const Release = "0.4.0"
+
 // A VersionFlag prints the program's release and commit, and exits.
 type VersionFlag bool
 
@@ -21,14 +25,13 @@ func (VersionFlag) BeforeReset(app *kong.Kong) error {
 }
 
 func version(program string) string {
-	var release, commit string
+	var commit string
 	if build, ok := debug.ReadBuildInfo(); ok {
-		release = build.Main.Version
 		for _, setting := range build.Settings {
 			if setting.Key == "vcs.revision" {
 				commit = setting.Value
 			}
 		}
 	}
-	return fmt.Sprintf("%s %s, commit %s, protocol up to version %d", program, cmp.Or(release, "(devel)"), cmp.Or(commit, "unknown"), committee.NodeVersion)
+	return fmt.Sprintf("%s %s, commit %s, protocol up to version %d", program, Release, cmp.Or(commit, "unknown"), committee.NodeVersion)
 }
