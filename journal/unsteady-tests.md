@@ -95,3 +95,12 @@ The package does most of that to itself. Each row is one raced run of it alone, 
 So it had 5 s to spare with no neighbours, and it ran beside five other packages. Our first guess was that every erasure waits for a collection of the shared heap, but no collection was long enough. We now suppose that the threads contend for the process's one address space in the kernel. No profile was taken.
 
 `test-go-node` now runs the package by itself, with one cluster for three cores. No test and no limit was changed.
+
+## A stranger at a gateway that had only just started
+
+`TestTheRosterOnlyMovesForward` failed in a whole run at b63f25ea. It wanted `unknown_member` for a stranger, and was told that the gateway had not caught up.
+The gateway was right. It shows its first block a moment before it knows that the block is recent, and since c3343112 it calls nobody unknown until then. The tests' rig waited only for the block.
+
+Repeating did not find it: 1,800 runs on six busy cores all passed. So we widened the moment, with an overlay that made the gateway note 150 ms late that it had caught up. Six tests then failed at once, all with that message.
+The rig now waits until the gateway has caught up, and with the same overlay the whole package passes. The test of [bug 263](bugs/263-a-new-gateway-served-a-closed-epoch.md) needs the first moment, so it does not wait.
+No test had checked the answer of that moment on purpose, and `TestAGatewayClaimsNothingBeforeAQuorumVouchesForItsTip` now does. Tests with real processes wait for `ready`, which includes having caught up.

@@ -20,6 +20,6 @@ func (n slowSurvey) Up(to peer.Addr) bool {
 func TestAGatewayThatBeginsAtAClosingBlockNeverServesTheClosedEpoch(t *testing.T) {
 	r := newRig(t, 4) // in real time, since the survey sleeps under a mutex
 	r.handOver()
-	_, err := r.lookup(r.startGatewayOn(slowSurvey{r.fakeDealers}), share.ID{1})
+	_, err := r.lookup(r.launchGatewayOn(slowSurvey{r.fakeDealers}), share.ID{1})
 	r.want(code.UnknownID, err)
 }

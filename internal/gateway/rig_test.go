@@ -158,7 +158,15 @@ func (p *pipes) dial(context.Context, string) (net.Conn, error) {
 	}
 }
 
+// startGatewayOn returns once a new gateway has caught up with the ledger, and so can tell who is a member.
 func (r *rig) startGatewayOn(network peer.Network) *api.Client {
+	c := r.launchGatewayOn(network)
+	r.until(c, "the gateway has caught up", func(*api.StatusResponse) bool { return r.gateway.Load().caughtUp.Load() })
+	return c
+}
+
+// launchGatewayOn returns as soon as a new gateway shows a block, which it may not yet know to be recent.
+func (r *rig) launchGatewayOn(network peer.Network) *api.Client {
 	listener, dial := r.listen()
 	r.address = listener.Addr().String()
 	key := sign.NewKey()

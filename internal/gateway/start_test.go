@@ -199,8 +199,12 @@ func TestAGatewayClaimsNothingBeforeAQuorumVouchesForItsTip(t *testing.T) {
 	if status, err := c.Status(a.ctx); err != nil || status.Ready {
 		t.Fatalf("without a quorum: %v, %v", status, err)
 	}
+	_, err = c.Tip(a.ctx, a.as(1), make([]byte, 32)) // a later roster may list this key
+	a.want(code.Unavailable, err)
 	a.down.Store(2)
 	a.readyAtTip(c)
+	_, err = c.Tip(a.ctx, a.as(1), make([]byte, 32))
+	a.want(code.UnknownMember, err)
 }
 
 func TestAGatewayThatFellFarBehindJumpsToTheTip(t *testing.T) {
