@@ -24,6 +24,9 @@ type Range struct {
 	Last    uint64
 	Skipped []Span
 
+	// Proofs sets the Proof of each trade that can be read. Only an office needs that.
+	Proofs bool
+
 	// LeftOut, unless nil, is told the first of each run of positions that no grant covers.
 	LeftOut func(position uint64)
 }
@@ -98,7 +101,7 @@ func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error
 			return nil, err
 		}
 	}
-	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut}
+	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut, proofs: r.Proofs}
 	if empty {
 		s.last = from - 1
 	}

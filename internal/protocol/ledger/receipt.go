@@ -27,13 +27,9 @@ type Receipt struct {
 // A Placement is the part of a receipt that a whole entry shares. It is nearly
 // all of the bytes and all of the signatures, so it is built and checked once.
 type Placement struct {
-	Header     Header
-	Seal       seal.Seal
-	EntryIndex int
-	First      uint64 // position of the entry's first counted trade
-	Entry      Entry
-	EntryPath  merkle.Path
-	Batch      batch.Header
+	Header Header
+	Seal   seal.Seal
+	Inclusion
 }
 
 // A VotersProof proves a committee's voting keys from genesis alone. It is all that a
@@ -66,10 +62,7 @@ type Issuer struct {
 
 // NewIssuer prepares receipts for an entry of b, whose batch has manifest m.
 func NewIssuer(scope share.Scope, b *Block, entry int, m *batch.Manifest) *Issuer {
-	p := Placement{
-		Header: b.Header, Seal: b.Seal.Shortest(scope.Size), Batch: m.Header,
-		EntryIndex: entry, First: b.FirstOf(entry), Entry: b.Body.Entries[entry], EntryPath: b.entryTree().Path(entry),
-	}
+	p := Placement{b.Header, b.Seal.Shortest(scope.Size), b.Inclusion(entry, m)}
 	return &Issuer{placement: wire.Marshal(&p), manifest: m, tree: m.Tree(scope)}
 }
 
@@ -82,13 +75,8 @@ func (i *Issuer) Receipt(index int) []byte {
 // verify checks the placement and returns the trades that a quorum holds.
 func (p *Placement) verify(scope share.Scope, keys []sign.PublicKey, checkSeal func() error) (batch.Bitmap, error) {
 	cert := &p.Entry.Certificate
-	switch {
-	case !p.EntryPath.Proves(p.Header.EntriesRoot, p.Entry.leaf(p.First), p.EntryIndex, p.Header.Entries):
-		return nil, code.BadReceipt.Errorf("the entry is not in block %d", p.Header.Height)
-	case !cert.Matches(scope.Ledger, &p.Batch) || p.Batch.Epoch != scope.Epoch:
-		return nil, code.BadReceipt.Errorf("the batch is not the one certified")
-	case !p.Header.Counts(&p.Batch):
-		return nil, code.BadReceipt.Errorf("the batch is for roster %d, and its block has roster %d", p.Batch.Roster, p.Header.Roster.Number)
+	if err := p.Inclusion.Verify(scope.Ledger, &p.Header); err != nil {
+		return nil, err
 	}
 	if err := checkSeal(); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
@@ -179,9 +167,5 @@ func (r *Receipt) Code(c *wire.Codec) {
 func (p *Placement) Code(c *wire.Codec) {
 	p.Header.Code(c)
 	p.Seal.Code(c)
-	c.Int(&p.EntryIndex, MaxEntries)
-	c.U64(&p.First)
-	p.Entry.Code(c)
-	p.EntryPath.Code(c)
-	p.Batch.Code(c)
+	p.Inclusion.Code(c)
 }
