@@ -32,18 +32,20 @@ func (c *proposeReplaceAuthority) Run(ctx context.Context) error {
 type proposeAddNode struct {
 	proposeFlags
 	descriptorFlag
-	Seat  []int    `placeholder:"SEAT" help:"The seats whose pools the nodes join, in turn. The default keeps the operator in few pools, and fills the smallest."`
+	crowdingFlag
+	Seat  []int    `placeholder:"SEAT" help:"The seats whose pools the nodes join, in turn. The default keeps the operator and the site in few pools, and fills the smallest."`
 	Names []string `arg:"" optional:"" name:"name" help:"The default is every node of the descriptor that the ledger lacks."`
 }
 
 func (c *proposeAddNode) Run(ctx context.Context) error {
+	c.crowding = c.crowdingFlag
 	return c.proposeOn(ctx, authority.AddNodes, func(p *authority.Proposal, o *status.Observer, s *status.Survey) (err error) {
 		p.Descriptor, err = setup.LoadDescriptor(c.Descriptor)
 		if err != nil {
 			return err
 		}
 		newcomers, err := c.newcomers(ctx, o, s, p.Descriptor)
-		p.Nodes = authority.Place(&s.Registry.Registry, newcomers, c.Seat)
+		p.Nodes = authority.PlaceBySite(&s.Registry.Registry, newcomers, p.Descriptor.Sites(), c.Seat)
 		return err
 	})
 }

@@ -23,6 +23,7 @@ type operatorCommands struct {
 	Init       operatorInit     `cmd:"" help:"Make an operator's key and descriptor."`
 	AddNode    addNode          `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
 	AddGateway addGateway       `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
+	SetSite    operatorSetSite  `cmd:"" help:"Say in the descriptor at which site nodes and gateways run."`
 	Reset      operatorReset    `cmd:"" help:"Give a node that is locked out a new key. It needs no network."`
 	Reveal     operatorReveal   `cmd:"" help:"Agree to the terms, and print this operator's random value for the draw of the founders."`
 	Recommit   operatorRecommit `cmd:"" help:"Commit to a new random value, for a ceremony that starts again."`
@@ -47,16 +48,17 @@ func (c *operatorInit) Run() error {
 
 type processFlags struct {
 	folderFlag
-	Name    string `required:"" placeholder:"NAME" help:"A name that nothing else on the ledger has."`
-	Address string `required:"" placeholder:"HOST:PORT" help:"Where others reach it."`
-	Listen  string `placeholder:"HOST:PORT" help:"Where it listens. The default is the port of its address."`
+	Name    string   `required:"" placeholder:"NAME" help:"A name that nothing else on the ledger has."`
+	Address string   `required:"" placeholder:"HOST:PORT" help:"Where others reach it."`
+	Site    siteName `placeholder:"SITE" help:"The place where it runs. Every operator there must use the same name."`
+	Listen  string   `placeholder:"HOST:PORT" help:"Where it listens. The default is the port of its address."`
 
 	// Monitor turns on metrics and health checks. [config.Process] says when to set it.
 	Monitor string `placeholder:"HOST:PORT" help:"Where it serves metrics and health checks."`
 }
 
 func (f *processFlags) add(role setup.Role) error {
-	_, err := f.Dir.Add(role, setup.Settings{Name: f.Name, Address: f.Address, Listen: f.Listen, Monitor: f.Monitor})
+	_, err := f.Dir.Add(role, setup.Settings{Name: f.Name, Address: f.Address, Listen: f.Listen, Monitor: f.Monitor, Site: string(f.Site)})
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "Wrote %s and its key. Publish %s, and nothing else.\n", f.Dir.ConfigPath(f.Name), f.Dir.DescriptorPath())
 	}
@@ -157,6 +159,7 @@ type genesisCommands struct {
 }
 
 type genesisAssemble struct {
+	crowdingFlag
 	Name        string        `required:"" placeholder:"NAME" help:"The ledger's name."`
 	Dealers     int           `default:"64" help:"Seats on the committee."`
 	Round       time.Duration `default:"15m" help:"How long a committee sits."`
@@ -182,6 +185,9 @@ func (c *genesisAssemble) Run() error {
 		Authority: genesis.Authority{Threshold: c.Threshold, Keys: keysAs[sign.PublicKey](c.Authority)},
 	}, descriptors)
 	if err != nil {
+		return err
+	}
+	if err := c.checkSites(new(genesis.Registry), &terms.Registry); err != nil {
 		return err
 	}
 	if err := config.Create(c.Out, config.JSON(terms), 0o644); err != nil {

@@ -21,6 +21,8 @@ const MAX_POOL = 256;
 export const MAX_AUTHORITY_KEYS = 32;
 const MAX_ROUND_SECONDS = 366 * 24 * 3600;
 const HOST_PORT = /^(\[[^[\]]*\]|[^:[\]]*):[^:[\]]*$/;
+const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
+const EXTENSION = 0xffffffff;
 
 const key = digits(32);
 export const listingFields = { name: string, address: string, key };
@@ -36,6 +38,7 @@ const genesisShape = object({
   pools: listOf(listOf(object({ name: string, operator: string, address: string, key, operator_key: key }))),
   gateways: listOf(listingShape),
   grants: listOf(object({ key, from: integer, to: integer })),
+  sites: omitted(listOf(object({ key, site: string })), []),
   founding_keys: listOf(listOf(key)),
   contributors: listOf(object({ operator: string, key, commitment: binary(32) })),
   reveals: omitted(listOf(object({ value: binary(32), signature: binary(64) })), []),
@@ -72,6 +75,7 @@ export function parseGenesis(json: string) {
           list(pool.map((n) => join(text(n.name), text(n.operator), text(n.address), unhex(n.key), unhex(n.operator_key)))),
         ),
       ),
+      ...(g.sites.length > 0 ? [u32(EXTENSION), list(g.sites.map((s) => join(unhex(s.key), text(s.site))))] : []),
       list(g.gateways.map(encodeListing)),
       list(g.grants.map((grant) => join(unhex(grant.key), u64(grant.from), u64(grant.to)))),
       list(g.founding_keys.map(keys)),
@@ -113,6 +117,7 @@ export const soundAuthority = (authority: GenesisFile["authority"]) => fitsKeys(
 /** Makes the checks of the Go package genesis, in the same order. */
 function check(g: GenesisFile, termsId: Bytes) {
   rule(g.version in FOUNDING_PROTOCOL, "version", `is ${g.version}, but this build reads 3 to 5; use a matching build`);
+  rule(g.sites.length === 0 || g.version >= 5, "sites", `a genesis of version ${g.version} has none`);
   rule(fits(g.name), "name", "is empty or too long");
   rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
   rule(fitsKeys(g.authority), "authority", "the threshold does not fit the keys");
@@ -141,6 +146,10 @@ function check(g: GenesisFile, termsId: Bytes) {
     rule(seats < threshold(g.pools.length), "pools", "one operator could hold a third of the seats");
   }
   g.gateways.forEach((gateway, i) => checkListing(gateway, `gateways[${i}]`));
+  g.sites.forEach((s, i) => {
+    rule(taken.has(s.key) && (i === 0 || g.sites[i - 1].key < s.key), `sites[${i}].key`, "is repeated, out of order or not listed");
+    rule(PLAIN_NAME.test(s.site), `sites[${i}].site`, "is not a plain name");
+  });
   g.grants.forEach((grant, i) => {
     rule(parseKey(unhex(grant.key)), `grants[${i}].key`, "is unusable");
     rule(grant.to === 0 || grant.to >= grant.from, `grants[${i}].to`, "lies before from");

@@ -37,6 +37,7 @@ type Record struct {
 	Old       sign.PublicKey      `json:"old,omitzero"`
 	Node      committee.Node      `json:"node,omitzero"`
 	Nodes     []ledger.SeatedNode `json:"nodes,omitempty"`
+	Sites     genesis.Sites       `json:"sites,omitempty"`
 	Gateways  []genesis.Gateway   `json:"gateways,omitempty"`
 	Roster    ledger.RosterRef    `json:"roster,omitzero"`
 	Lost      ledger.Spans        `json:"lost,omitempty"`
@@ -64,7 +65,7 @@ func History(ctx context.Context, o *status.Observer, s *status.Survey, progress
 func recordOf(d status.Ordered) Record {
 	r := Record{
 		Number: d.Number, Act: ChangeMembers, Height: d.Height, Time: d.Time, Position: d.Position, Authority: d.Transfer.To,
-		Old: d.Old, Node: d.Node, Nodes: d.Nodes, Roster: d.Roster, Lost: d.Lost, Protocol: d.Protocol, Epoch: d.AnchoredEpoch(),
+		Old: d.Old, Node: d.Node, Nodes: d.Nodes, Sites: d.Sites, Roster: d.Roster, Lost: d.Lost, Protocol: d.Protocol, Epoch: d.AnchoredEpoch(),
 	}
 	for act, decreed := range decreeActs {
 		if decreed == d.Act && decreed != ledger.ChangeMembers {
@@ -104,6 +105,9 @@ func (r Record) String() string {
 	}
 	for _, n := range r.Nodes {
 		line("seat %d: %s", n.Seat, describe(n.Node))
+	}
+	for _, s := range r.Sites {
+		line("key %v is at site %s", s.Key, committee.Printable(s.Site))
 	}
 	switch r.Act {
 	case RevokeGrant:

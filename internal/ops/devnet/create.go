@@ -33,7 +33,7 @@ type Options struct {
 	Office bool
 
 	// Sites is the number of places that whole pools and gateways are dealt out to in turn. Each has an office, if
-	// there is any. The default is one. They only label the processes, and the lab adds the distances.
+	// there is any. The default is one. Several are named in genesis, however crowded, and the lab adds the distances.
 	Sites int
 
 	// OneRoster has every gateway and member read the authority's roster file, so that one file shows and sets the
@@ -183,6 +183,11 @@ func (c *Cluster) write(o Options, ports []int) error {
 			return err
 		}
 		g.Gateways = append(g.Gateways, genesis.Gateway{Name: p.Name, Address: p.Address, Key: p.Key})
+	}
+	for _, p := range c.Processes {
+		if o.Sites > 1 {
+			g.Sites = g.Sites.With(genesis.Siting{Key: p.Key, Site: fmt.Sprint("site-", p.Site)})
+		}
 	}
 	if err := errors.Join(c.makeAuthority(), c.makeSeed()); err != nil {
 		return err

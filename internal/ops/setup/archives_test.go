@@ -14,7 +14,7 @@ func TestHowManyArchivesMayBeLost(t *testing.T) {
 		for i := range c.nodes {
 			nodes = append(nodes, committee.Node{Name: fmt.Sprint("n", i), Operator: fmt.Sprint("o", i%c.operators)})
 		}
-		pools, err := layOut(nodes, quorum.Size(c.seats))
+		pools, err := layOut(nodes, quorum.Size(c.seats), nil)
 		check(t, err)
 		alone, besideLiars := archivesToLose(pools, 0), archivesToLose(pools, quorum.Size(c.seats).Faulty())
 		if alone != c.alone || besideLiars != c.besideLiars {

@@ -54,6 +54,10 @@ type Process struct {
 	Address string         `json:"address"`
 	Key     sign.PublicKey `json:"key"`
 
+	// Site is where the process runs, if the operator says. Only the operator signs
+	// it, because a node that moves no longer has the key that signed its entry.
+	Site string `json:"site,omitempty"`
+
 	// FoundingKey is a node's, for epoch 0. One that joins by decree needs none.
 	FoundingKey sign.PublicKey `json:"founding_key,omitzero"`
 
@@ -109,6 +113,9 @@ func (p Process) check(others []Process) error {
 	if slices.ContainsFunc(others, func(q Process) bool { return q.Name == p.Name }) {
 		return fmt.Errorf("name: %q is taken; choose another", p.Name)
 	}
+	if err := committee.CheckName(p.Site); p.Site != "" && err != nil {
+		return fmt.Errorf("site: %w", err)
+	}
 	if !config.Dialable(p.Address) || len(p.Address) > committee.MaxText {
 		return fmt.Errorf("address: is %q; give the host:port that others dial, such as \"node1.example.org:7400\"", p.Address)
 	}
@@ -151,12 +158,13 @@ func (d *Descriptor) enlistment(p Process) digest.Hash {
 	return digest.Sum(digest.Enlistment, parts...)
 }
 
-// digest covers everything, since each enlistment covers its whole entry.
+// digest covers everything, since each enlistment covers all of its entry but the site.
 func (d *Descriptor) digest() digest.Hash {
 	parts := [][]byte{d.Key[:], d.Commitment[:], d.Nonce[:], digest.U64(uint64(len(d.Processes)))}
 	for _, p := range d.Processes {
 		h := d.enlistment(p)
 		parts = append(parts, h[:])
 	}
-	return digest.Sum(digest.Descriptor, append(parts, []byte(d.Operator))...)
+	sites := d.Sites() // no name has the first byte of an extension
+	return digest.Sum(digest.Descriptor, append(parts, []byte(d.Operator), wire.Marshal(wire.Func(sites.CodeAsExtension)))...)
 }

@@ -63,12 +63,12 @@ func (f Folder) Init(operator string) (*Descriptor, error) {
 type Settings struct {
 	Name, Address string
 	Listen        string // by default the port of Address
-	Monitor       string // optional
+	Monitor, Site string // optional
 }
 
 // Add makes a process's key and config file, and lists it in the descriptor.
 func (f Folder) Add(role Role, s Settings) (Process, error) {
-	p := Process{Role: role, Name: s.Name, Address: s.Address}
+	p := Process{Role: role, Name: s.Name, Address: s.Address, Site: s.Site}
 	unlock, err := f.lock()
 	if err != nil {
 		return p, err
@@ -80,6 +80,9 @@ func (f Folder) Add(role Role, s Settings) (Process, error) {
 	}
 	if err := p.check(d.Processes); err != nil {
 		return p, code.BadConfig.Errorf("%v", err)
+	}
+	if err := checkSpelling([]string{p.Site}, d.Sites().Names()); err != nil {
+		return p, err
 	}
 	shared := config.Process{Genesis: "../genesis.json", Key: "key", Listen: cmp.Or(s.Listen, listenFor(s.Address)), Monitor: s.Monitor}
 	if err := cmp.Or(config.CheckAddresses("address", s.Address), shared.CheckNetwork()); err != nil {

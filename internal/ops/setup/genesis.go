@@ -30,7 +30,7 @@ type Terms struct {
 }
 
 // Assemble returns the genesis, still without its reveals, that follows from the
-// terms and the verified descriptors in whatever order they come.
+// terms and the verified descriptors in whatever order they come. [CheckSites] judges its sites.
 func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 	g := &genesis.Genesis{Version: genesis.Version, Name: t.Name, RoundSeconds: uint64(max(t.Round, 0) / time.Second), Authority: t.Authority}
 	g.Authority.Keys, g.Grants = sorted(t.Authority.Keys), []genesis.Grant{}
@@ -43,7 +43,7 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 		if slices.ContainsFunc(descriptors[:i], func(e *Descriptor) bool { return e.Operator == d.Operator || e.Key == d.Key }) {
 			return nil, code.BadConfig.Errorf("operator: two descriptors share the name or the key of %s; give one for each operator", d.Operator)
 		}
-		g.Contributors = append(g.Contributors, d.contributor())
+		g.Contributors, g.Sites = append(g.Contributors, d.contributor()), g.Sites.With(d.Sites()...)
 		for _, p := range d.Processes {
 			switch {
 			case p.Role == Gateway:
@@ -61,7 +61,7 @@ func Assemble(t Terms, descriptors []*Descriptor) (*genesis.Genesis, error) {
 	slices.SortFunc(g.Gateways, func(a, b genesis.Gateway) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(g.Contributors, func(a, b genesis.Contributor) int { return cmp.Compare(a.Operator, b.Operator) })
 	var err error
-	if g.Pools, err = layOut(nodes, t.Seats); err != nil {
+	if g.Pools, err = layOut(nodes, t.Seats, g.Sites); err != nil {
 		return nil, err
 	}
 	g.FoundingKeys = make([][]sign.PublicKey, len(g.Pools))
@@ -77,9 +77,9 @@ func sorted[K ~[32]byte](keys []K) []K {
 	return slices.SortedFunc(slices.Values(keys), func(a, b K) int { return bytes.Compare(a[:], b[:]) })
 }
 
-func layOut(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
+func layOut(nodes []committee.Node, n quorum.Size, sites genesis.Sites) ([][]committee.Node, error) {
 	slices.SortFunc(nodes, func(a, b committee.Node) int { return cmp.Compare(a.Name, b.Name) })
-	return draw.Pools(nodes, n)
+	return draw.PoolsBySite(nodes, n, sites.Of)
 }
 
 // Matches checks that genesis lists an operator's processes and commitment just as its
@@ -96,6 +96,10 @@ func (d *Descriptor) Matches(g *genesis.Genesis) error {
 		// Whoever put its own key here would vote in this node's name.
 		if p.Role == Node && p.FoundingKey != g.FoundingKeys[seat][slices.Index(g.Pools[seat], node)] {
 			return code.BadConfig.Errorf("genesis: the founding key of %s of %s is missing or altered; %s", p.Name, d.Operator, advice)
+		}
+		// Only the terms must agree, since the operator's reveal signs those, and its sites may change after the founding.
+		if site := g.Sites.Of(p.Key); len(g.Reveals) == 0 && site != p.Site {
+			return code.BadConfig.Errorf("genesis: it puts %s of %s at site %q, and the descriptor at %q; %s", p.Name, d.Operator, site, p.Site, advice)
 		}
 		own[p.Key] = true
 	}
@@ -124,7 +128,7 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 	}
 	n, nodes := g.Size(), slices.Concat(g.Pools...)
 	layout := "as `sealed genesis assemble` lays them out"
-	if usual, err := layOut(nodes, n); err != nil || !slices.EqualFunc(usual, g.Pools, slices.Equal) {
+	if usual, err := layOut(nodes, n, g.Sites); err != nil || !slices.EqualFunc(usual, g.Pools, slices.Equal) {
 		layout = "LAID OUT BY HAND: ask why"
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -168,6 +172,7 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\n", committee.Printable(name), owned[name], reach[name].Len(),
 			cmp.Or(strings.Join(founders[name], " "), "-"), cmp.Or(vouched[name], "not checked"))
 	}
+	reviewSites(w, &g.Registry)
 	return w.Flush()
 }
 

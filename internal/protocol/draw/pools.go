@@ -19,24 +19,32 @@ func Pools(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 		return nil, code.BadConfig.Errorf("dealers: cannot fill %d seats from %d nodes; choose %d to %d seats, and have a node for each",
 			n, len(nodes), quorum.MinSeats, quorum.MaxSeats)
 	}
-	room := make([]int, n)
-	for i := range nodes {
-		room[i%int(n)]++
-	}
-	owned := map[string][]committee.Node{}
+	pools := pack(nodes, Sizes(len(nodes), n), operatorOf)
+	return pools, CheckPools(pools)
+}
+
+func operatorOf(node committee.Node) string { return node.Operator }
+
+// groups returns the nodes that share each name, the largest group first.
+func groups(nodes []committee.Node, nameOf func(committee.Node) string) [][]committee.Node {
+	named := map[string][]committee.Node{}
 	for _, node := range nodes {
-		owned[node.Operator] = append(owned[node.Operator], node)
+		named[nameOf(node)] = append(named[nameOf(node)], node)
 	}
-	largestFirst := slices.SortedFunc(maps.Keys(owned), func(a, b string) int {
-		return cmp.Or(len(owned[b])-len(owned[a]), cmp.Compare(a, b))
+	return slices.SortedFunc(maps.Values(named), func(a, b []committee.Node) int {
+		return cmp.Or(len(b)-len(a), cmp.Compare(nameOf(a[0]), nameOf(b[0])))
 	})
-	pools := make([][]committee.Node, n)
+}
+
+// pack fills pools of the given sizes, and keeps the nodes that share a name together.
+func pack(nodes []committee.Node, sizes []int, nameOf func(committee.Node) string) [][]committee.Node {
+	pools, room := make([][]committee.Node, len(sizes)), slices.Clone(sizes)
 	seat := 0
-	for _, operator := range largestFirst {
-		// Operators that fill more than a pool go end to end. Giving each the best
+	for _, rest := range groups(nodes, nameOf) {
+		// Groups that fill more than a pool go end to end. Giving each the best
 		// fit would leave all the scraps to the last of them.
-		large := len(owned[operator]) > slices.Max(room)
-		for rest := owned[operator]; len(rest) > 0; {
+		large := len(rest) > slices.Max(room)
+		for len(rest) > 0 {
 			if !large || room[seat] == 0 {
 				seat = bestFit(room, len(rest))
 			}
@@ -45,7 +53,7 @@ func Pools(nodes []committee.Node, n quorum.Size) ([][]committee.Node, error) {
 			room[seat], rest = room[seat]-k, rest[k:]
 		}
 	}
-	return pools, CheckPools(pools)
+	return pools
 }
 
 // bestFit returns the tightest pool that has room for all, or else the roomiest.

@@ -134,6 +134,8 @@ func (g *Genesis) check() error {
 	switch {
 	case foundingProtocol[g.Version] == 0:
 		return fmt.Errorf("version: is %d, but this build reads %d to %d; use a matching build", g.Version, firstVersion, Version)
+	case len(g.Sites) > 0 && foundingProtocol[g.Version] < committee.KeyedVersion:
+		return fmt.Errorf("sites: a genesis of version %d has none; assemble the terms again", g.Version)
 	case g.Name == "" || len(g.Name) > committee.MaxText:
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
@@ -157,13 +159,7 @@ func (g *Genesis) checkFoundingKeys() error {
 	if !slices.EqualFunc(g.FoundingKeys, g.Pools, func(keys []sign.PublicKey, pool []committee.Node) bool { return len(keys) == len(pool) }) {
 		return errors.New("founding_keys: give one for each node, laid out as the pools are")
 	}
-	taken := make(map[sign.PublicKey]bool)
-	for _, node := range slices.Concat(g.Pools...) {
-		taken[node.Key] = true
-	}
-	for _, gateway := range g.Gateways {
-		taken[gateway.Key] = true
-	}
+	taken := g.Listed()
 	for seat, keys := range g.FoundingKeys {
 		for i, key := range keys {
 			if !key.Sound() || taken[key] {

@@ -26,6 +26,7 @@ type Registry struct {
 	Pools    [][]committee.Node `json:"pools"` // the nodes that may be drawn for each seat
 	Gateways []Gateway          `json:"gateways"`
 	Grants   []Grant            `json:"grants"`
+	Sites    Sites              `json:"sites,omitempty"`
 }
 
 // A Gateway stands between members and nodes.
@@ -95,7 +96,7 @@ func (r *Registry) Granted(key group.Encoded, position uint64) bool {
 
 // Clone returns a copy that shares nothing with r.
 func (r *Registry) Clone() *Registry {
-	c := &Registry{Gateways: slices.Clone(r.Gateways), Grants: slices.Clone(r.Grants)}
+	c := &Registry{Gateways: slices.Clone(r.Gateways), Grants: slices.Clone(r.Grants), Sites: slices.Clone(r.Sites)}
 	for _, pool := range r.Pools {
 		c.Pools = append(c.Pools, slices.Clone(pool))
 	}
@@ -135,6 +136,9 @@ func (r *Registry) Check() error {
 			return fmt.Errorf("gateways[%d].%w", i, err)
 		}
 	}
+	if err := r.Sites.Check(r.Listed()); err != nil {
+		return err
+	}
 	for i, g := range r.Grants {
 		if p, err := g.Key.Decode(); err != nil || p.IsIdentity() {
 			return fmt.Errorf("grants[%d].key: not a usable key; give the holder's grant key", i)
@@ -172,6 +176,7 @@ func (p *Pools) Code(c *wire.Codec) {
 
 func (r *Registry) Code(c *wire.Codec) {
 	(*Pools)(&r.Pools).Code(c)
+	r.Sites.CodeAsExtension(c)
 	wire.List(c, &r.Gateways, MaxGateways)
 	wire.List(c, &r.Grants, MaxGrants)
 }

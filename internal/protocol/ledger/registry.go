@@ -11,7 +11,7 @@ import (
 // A RegistryRecord is the registry after some block, and the place of the next
 // decree. Every header holds its digest, so it can be taken from anyone.
 //
-// The digest covers the pools through PoolsDigest. A record without its pools
+// The digest covers the pools and the sites through PoolsDigest. A record without its pools
 // therefore still proves everything else, such as the grants, in a few hundred bytes.
 type RegistryRecord struct {
 	Decrees     uint64     // how many have been ordered
@@ -26,7 +26,7 @@ type RegistryRecord struct {
 
 // WithoutPools returns the short form of the record, which is all that a member needs.
 func (r RegistryRecord) WithoutPools() *RegistryRecord {
-	r.Pools, r.Succession = nil, nil
+	r.Pools, r.Sites, r.Succession = nil, nil, nil
 	return &r
 }
 
@@ -36,8 +36,8 @@ func (r *RegistryRecord) Digest() digest.Hash { return digest.Of(digest.Registry
 // Verify checks that r, with or without its pools, is the record after the block
 // of h. The caller has verified h.
 func (r *RegistryRecord) Verify(h *Header) error {
-	whole := len(r.Pools) > 0 || len(r.Succession) > 0
-	if r.Digest() != h.Registry || whole && digestPools(r.Pools, r.Succession) != r.PoolsDigest {
+	whole := len(r.Pools) > 0 || len(r.Sites) > 0 || len(r.Succession) > 0
+	if r.Digest() != h.Registry || whole && digestPools(r.Pools, r.Sites, r.Succession) != r.PoolsDigest {
 		return code.BadBlock.Errorf("the registry is not the one that block %d names", h.Height)
 	}
 	return nil
@@ -69,10 +69,11 @@ func (v *Verifier) Registry(p *RegistryProof, h *Header) (*Header, error) {
 	return &p.Header, nil
 }
 
-func digestPools(pools genesis.Pools, s genesis.Succession) digest.Hash {
+func digestPools(pools genesis.Pools, sites genesis.Sites, s genesis.Succession) digest.Hash {
 	return digest.Of(digest.RegistryPools, wire.Func(func(c *wire.Codec) {
 		s.CodeAsExtension(c)
 		pools.Code(c)
+		sites.CodeAsExtension(c)
 	}))
 }
 

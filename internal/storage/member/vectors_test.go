@@ -243,6 +243,25 @@ func TestGenesisVectors(t *testing.T) {
 	changed("no reveals", "reveals", func(g *document) { g.Reveals = nil })
 	changed("another value than was committed to", "reveals[0]", func(g *document) { g.Reveals[0].Value[0]++ })
 	changed("terms that changed after the reveal", "reveals[0]", func(g *document) { g.RoundSeconds++ })
+	sited := func(name, rejection string, change func(*document)) {
+		changed(name, rejection, func(g *document) {
+			g.Version, g.Sites = 5, g.Sites.With(genesis.Siting{Key: g.Pools[0][0].Key, Site: "oslo"}, genesis.Siting{Key: g.Gateways[0].Key, Site: "bergen-2"})
+			change(g)
+			draw(g)
+		})
+	}
+	sited("sites", "", func(*document) {})
+	withSites := vectors[len(vectors)-1].Text
+	vectors = append(vectors,
+		documentVector{"another site", "id", strings.Replace(withSites, "oslo", "moss", 1)},
+		documentVector{"an empty list of sites", "form", strings.Replace(good, `"founding_keys"`, `"sites":[],"founding_keys"`, 1)},
+	)
+	sited("sites in an earlier format", "sites", func(g *document) { g.Version = 4 })
+	sited("sites out of order", "sites[1].key", func(g *document) { g.Sites[0], g.Sites[1] = g.Sites[1], g.Sites[0] })
+	sited("a site for a key that is not listed", "sites[0].key", func(g *document) { g.Sites[0].Key = g.FoundingKeys[0][0] })
+	sited("a site in capitals", "sites[0].site", func(g *document) { g.Sites[0].Site = "Oslo" })
+	sited("a site that ends in a new line", "sites[0].site", func(g *document) { g.Sites[0].Site = "oslo\n" })
+	sited("a site with no name", "sites[0].site", func(g *document) { g.Sites[0].Site = "" })
 
 	checkVectors(t, "genesis.json", vectors, func(path string) error {
 		_, err := genesis.Load(path)
