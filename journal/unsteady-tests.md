@@ -104,3 +104,9 @@ The gateway was right. It shows its first block a moment before it knows that th
 Repeating did not find it: 1,800 runs on six busy cores all passed. So we widened the moment, with an overlay that made the gateway note 150 ms late that it had caught up. Six tests then failed at once, all with that message.
 The rig now waits until the gateway has caught up, and with the same overlay the whole package passes. The test of [bug 263](bugs/263-a-new-gateway-served-a-closed-epoch.md) needs the first moment, so it does not wait.
 No test had checked the answer of that moment on purpose, and `TestAGatewayClaimsNothingBeforeAQuorumVouchesForItsTip` now does. Tests with real processes wait for `ready`, which includes having caught up.
+
+## A name that was looked up from simulated time
+
+A loop of the gateway's tests died with `send on synctest channel from outside bubble`, in Go's resolver. A test's roster listed another gateway at `g:1`, and the gateway under test dialled that with real sockets when it lacked a roster.
+The resolver makes a channel at its first use. That then belongs to one simulation, and the next look-up from anywhere else is fatal. Five rounds of the tests of rosters were enough to see it again.
+The rig's gateways now dial nothing unless the test gives them sockets. `GODEBUG=netdns=2` prints each look-up, and those tests make none any more.

@@ -40,7 +40,15 @@ type rig struct {
 	gateway  atomic.Pointer[gateway] // likewise
 	// simulated says that the rig runs in simulated time, and so uses no sockets.
 	simulated bool
-	sockets   peer.Sockets // by which the next gateway reaches others, if set
+	sockets   peer.Sockets // by which the next gateway reaches others
+}
+
+// noOtherGateways dials nothing. The tests' rosters have made-up addresses, and a look-up
+// of a name from simulated time can crash the process, since all tests share one resolver.
+type noOtherGateways struct{ peer.TCP }
+
+func (noOtherGateways) Dial(_ context.Context, address string) (net.Conn, error) {
+	return nil, fmt.Errorf("no gateway is at %s", address)
 }
 
 const rigMembers = 40
@@ -92,7 +100,7 @@ func newIdleRig(t *testing.T, n quorum.Size) *rig {
 }
 
 func buildRig(t *testing.T, dealers *fakeDealers) *rig {
-	r := &rig{fakeDealers: dealers, t: t, roster: filepath.Join(t.TempDir(), "roster.json")}
+	r := &rig{fakeDealers: dealers, t: t, roster: filepath.Join(t.TempDir(), "roster.json"), sockets: noOtherGateways{}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	r.ctx, r.verifier = ctx, ledger.NewVerifier(r.genesis)
