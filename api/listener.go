@@ -2,34 +2,29 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
-// Listener puts the connections of an http.Server that is no gateway in the set. That server must
-// put TLS directly on top of the result, and have ConnContext as its field of that name.
-func (cs *Connections) Listener(l net.Listener) net.Listener { return setListener{l, cs} }
+// Track puts a connection of a server that is no gateway in the set. That server must use the result in its place.
+func (cs *Connections) Track(raw net.Conn) net.Conn { return cs.add(raw, nil) }
 
-type setListener struct {
-	net.Listener
-	set *Connections
-}
+// Lasting returns how many connections may be kept open for good. The set's other room is for those that come and go.
+func (cs *Connections) Lasting() int { return int(min(cs.maxCount*7/8, cs.maxWeight/2)) }
 
-func (l setListener) Accept() (net.Conn, error) {
-	raw, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	c := l.set.add(raw, nil)
-	c.charge(httpWeight)
-	return c, nil
-}
+// SpeaksHTTP notes that a connection from [Connections.Track] is given to an http.Server, which keeps more memory for it.
+// That server must have ConnContext as its field of that name.
+func SpeaksHTTP(tracked net.Conn) { tracked.(*conn).charge(httpWeight) }
 
-// ConnContext lets ServingMember find the connection of a request that came by [Connections.Listener].
+// ConnContext lets ServingMember find a connection from [Connections.Track]. That may lie beneath others, such as TLS, which have a method NetConn.
 func ConnContext(ctx context.Context, c net.Conn) context.Context {
-	return withConn(ctx, c.(*tls.Conn).NetConn().(*conn))
+	for {
+		if tracked, ok := c.(*conn); ok {
+			return withConn(ctx, tracked)
+		}
+		c = c.(interface{ NetConn() net.Conn }).NetConn()
+	}
 }
 
 // ServingMember notes that a request's connection is serving a member until done is called, so that strangers give way to it.

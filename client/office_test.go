@@ -81,10 +81,11 @@ func (g *grid) runOfficeOn(database string) (_ office.Contact, sent *atomic.Int6
 	raw, err := net.Listen("tcp", "127.0.0.1:0")
 	g.must(err)
 	listener, m := &meteredListener{Listener: raw}, g.member(settlementSeed)
+	proofs := g.t.TempDir()
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer b.Close()
-		err := books.Run(ctx, m, b, listener, slog.New(slog.NewTextHandler(g.t.Output(), nil)))
+		err := books.Run(ctx, m, b, listener, books.Watching{Proofs: proofs, Keep: time.Hour}, slog.New(slog.NewTextHandler(g.t.Output(), nil)))
 		if ctx.Err() == nil {
 			g.t.Errorf("the office stopped: %v", err)
 		}

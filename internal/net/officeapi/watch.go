@@ -39,6 +39,9 @@ type Watch struct {
 	Epoch uint64
 	// Unproved asks for a Record with no proof, in place of code.ExpiredCursor, where the office keeps that proof no longer.
 	Unproved bool
+	// Through is a position that the member knows the ledger to have reached. The office sends no Record until it has reached
+	// that too, or one that is behind would show as live a deal that ended long ago.
+	Through uint64
 }
 
 // A Ping asks for a Pong at once. If that falls short of Position or of TimeMs, another follows as soon as
@@ -76,7 +79,7 @@ type Record struct {
 	Returned bool
 
 	// Proof is the trade's own part of its proof. The rest is in the last Committee, Block and Batch.
-	// It is empty only if the Watch has set Unproved, and the office keeps the proof no longer.
+	// It is empty only if the office keeps the proof no longer, and the Watch has set Unproved or the trade is Returned.
 	Proof []byte
 }
 
@@ -113,6 +116,7 @@ func (w *Watch) Code(c *wire.Codec) {
 	c.U64(&w.After)
 	c.U64(&w.Epoch)
 	c.Bool(&w.Unproved)
+	c.U64(&w.Through)
 }
 
 // Code implements wire.Value.

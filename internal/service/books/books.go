@@ -25,7 +25,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/crypto/digest"
 )
 
@@ -91,6 +93,10 @@ type Books struct {
 	unchecked atomic.Uint64             // the head's, as of the last commit
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
+	endings      knownEndings
+
+	// beforeCommit is given trades, and a roster that covers them, before the tables have them. It is set before they are followed.
+	beforeCommit func([]*client.Trade, *client.Roster)
 
 	mu       sync.Mutex
 	position uint64
@@ -103,6 +109,8 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
 	b := &Books{ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
+	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
+	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
 	if err := b.connect(database); err != nil {
 		return nil, code.BadConfig.Errorf("database: %v", err)
 	}
@@ -149,6 +157,7 @@ func (b *Books) resume(ctx context.Context) error {
 		comebacks, err := v.comebacks()
 		if len(comebacks) > 0 {
 			b.returns.last.Store(comebacks[0].number)
+			b.returns.posted.Store(comebacks[0].number)
 		}
 		return cmp.Or(err, v.checkTotal())
 	})

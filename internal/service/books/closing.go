@@ -50,6 +50,7 @@ func (e *edit) noteComeback(p *posting, number int64) error {
 		}
 	}
 	key, checksum := c.key()
+	e.comeback = number
 	e.changes[key], e.changes[returnsList] = checksum, plus(0, -checksum)
 	return nil
 }

@@ -19,14 +19,15 @@ import (
 // removes, and never computes one from the tables, so no later write covers up damage.
 type edit struct {
 	*view
-	changes map[list]int64
+	changes  map[list]int64
+	comeback int64 // the number of one that it posts, or zero
 }
 
 // write runs an edit of tables that stand where this office left them.
 func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	position, unchecked := int64(b.Position()), int64(0)
+	position, unchecked, comeback := int64(b.Position()), int64(0), int64(0)
 	err := b.transact(ctx, b.writer, maxSilence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], position); err != nil {
 			return err
@@ -34,15 +35,16 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 		if v.head.position != position {
 			return code.BadConfig.Errorf("database: its position has changed, so another office writes to it; run one office, and start it again")
 		}
-		e := &edit{v, make(map[list]int64)}
+		e := &edit{view: v, changes: make(map[list]int64)}
 		if err := do(e); err != nil {
 			return err
 		}
-		position, unchecked = e.head.position, e.head.unchecked
+		position, unchecked, comeback = e.head.position, e.head.unchecked, e.comeback
 		return e.storeSums()
 	})
 	if err == nil {
 		b.unchecked.Store(uint64(unchecked))
+		b.returns.posted.Store(max(b.returns.posted.Load(), comeback))
 		b.advance(uint64(position))
 	}
 	return err

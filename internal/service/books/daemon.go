@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/stall"
 	"tidewater.example/sealed/internal/net/peer"
+	"tidewater.example/sealed/internal/service/books/watchers"
 	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/internal/storage/config"
 )
@@ -88,7 +89,11 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		watching.Go(func() { watchLedger(ctx, m, ledgerPosition) })
 		log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)
 		waiting := func(err error) { log.Warn("no gateway has answered for a minute", "error", err) }
-		return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, log)
+		w := Watching{
+			Proofs: c.Proofs, Keep: time.Duration(c.ProofDays) * 24 * time.Hour, Capacity: c.WatchersPerProcess,
+			Limits: watchers.Limits{Workers: c.MaxProcesses - 1, WorkersLog: o.Log}, Metrics: metrics,
+		}
+		return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
 	})
 }
 

@@ -26,7 +26,7 @@ type loggedSource struct {
 }
 
 func (s loggedSource) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*client.Trade, error] {
-	return s.SettleRange(ctx, client.Range{From: from, Follow: follow, LeftOut: func(position uint64) {
+	return s.SettleRange(ctx, client.Range{From: from, Follow: follow, Proofs: true, LeftOut: func(position uint64) {
 		s.log.Error("no grant covers the next trade, so the office answers nothing until one does", "position", position)
 	}})
 }
@@ -65,7 +65,7 @@ func (b *Books) take(ctx context.Context, source Source, r client.Range, settle 
 	})
 	stages.Go(func() error {
 		defer close(postings)
-		return judge(ctx, source, trades, postings)
+		return b.judge(ctx, source, trades, postings)
 	})
 	stages.Go(func() error {
 		for batch := range batches(postings) {
@@ -98,7 +98,7 @@ func readFrom(ctx context.Context, trades iter.Seq2[*client.Trade, error], next 
 	return nil
 }
 
-func judge(ctx context.Context, source Source, in chan *client.Trade, out chan<- *posting) error {
+func (b *Books) judge(ctx context.Context, source Source, in chan *client.Trade, out chan<- *posting) error {
 	var j deal.BatchJudge
 	for trades := range batches(in) {
 		roster, err := source.RosterFor(ctx, trades[len(trades)-1]) // it covers the earlier ones too
@@ -117,6 +117,7 @@ func judge(ctx context.Context, source Source, in chan *client.Trade, out chan<-
 		if err := judges.Wait(); err != nil {
 			return err
 		}
+		b.beforeCommit(trades, roster)
 		for i, v := range slices.Concat(verdicts...) {
 			if err := send(ctx, out, newPosting(trades[i], &v)); err != nil {
 				return err

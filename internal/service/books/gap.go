@@ -35,21 +35,26 @@ func (s *server) past(ctx context.Context) (Past, error) {
 func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past) (*office.Gap, error) {
 	var positions []int64
 	err := b.read(ctx, func(v *view) (err error) {
-		positions, err = v.returnedBehind(optional(member), int64(cursor))
-		if err != nil || cursor >= past.End {
-			return err
-		}
-		doubtful, err := v.ownWithin(member, past.WrittenOff, cursor)
-		positions = append(positions, doubtful...)
+		positions, err = v.gap(member, cursor, past)
 		return err
 	})
-	slices.Sort(positions)
-	positions = slices.Compact(positions)
 	gap := new(office.Gap)
 	for _, position := range positions[:min(len(positions), officeapi.InboxPage)] {
 		gap.Returned = append(gap.Returned, uint64(position))
 	}
 	return gap, err
+}
+
+// gap returns the positions of all those trades, in order.
+func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
+	positions, err := v.returnedBehind(optional(member), int64(cursor))
+	if err == nil && cursor < past.End {
+		var doubtful []int64
+		doubtful, err = v.ownWithin(member, past.WrittenOff, cursor)
+		positions = append(positions, doubtful...)
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), err
 }
 
 // returnedBehind returns the positions of a member's trades, up to a cursor, that were posted once the books had reached it.

@@ -29,6 +29,7 @@ const (
 type returns struct {
 	begun, ended atomic.Uint64
 	last         atomic.Int64 // the number of the latest comeback
+	posted       atomic.Int64 // that of the latest that is committed
 }
 
 // steady makes an answer, and fails if a trade was posted into its past meanwhile.
@@ -52,7 +53,7 @@ type RangeSource interface {
 func (b *Books) RetryLost(ctx context.Context, source RangeSource) error {
 	lost, err := b.lostSpans(ctx)
 	for i := 0; err == nil && i < len(lost); i++ {
-		for t, failure := range source.SettleRange(ctx, client.Range{From: lost[i].First, To: lost[i].Last}) {
+		for t, failure := range source.SettleRange(ctx, client.Range{From: lost[i].First, To: lost[i].Last, Proofs: true}) {
 			if failure == nil && err == nil && !t.WrittenOff {
 				err = b.postReturned(ctx, source, t)
 			}
@@ -92,6 +93,7 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 	if err != nil {
 		return err
 	}
+	b.beforeCommit([]*client.Trade{t}, roster)
 	b.returns.begun.Add(1)
 	defer b.returns.ended.Add(1)
 	return b.write(ctx, func(e *edit) error {
@@ -127,9 +129,7 @@ func (s *server) retryLost(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			s.log.Warn("failed to post the trades that were written off", "error", err)
 		}
-		select {
-		case <-time.After(retryGap):
-		case <-ctx.Done():
+		if !sleep(ctx, retryGap) {
 			return ctx.Err()
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/protocol/read"
+	"tidewater.example/sealed/internal/service/books/proofs"
 	"tidewater.example/sealed/office"
 )
 
@@ -40,8 +41,13 @@ const (
 
 // Run is the office of a member whose grants cover the whole ledger. It follows the ledger into
 // the books, and answers members on the listener, until the context ends or either fails.
-func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener, log *slog.Logger) error {
+func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener, w Watching, log *slog.Logger) error {
 	defer listener.Close()
+	files, err := proofs.NewWriter(w.Proofs)
+	if err != nil {
+		return code.BadConfig.Errorf("proofs: %v; give a folder that this office alone writes to", err)
+	}
+	defer files.Close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return b.Watch(ctx, log) })
 	if err := b.checkLastTrade(ctx, m); err != nil {
@@ -66,12 +72,11 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	settings := pin.Server(m.Keys().Signer())
 	settings.ClientAuth = tls.RequireAnyClientCert
 
+	calls := s.startWatching(ctx, tasks, m, listener, w, files)
 	context.AfterFunc(ctx, func() { web.Close() })
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
-	tasks.Go(func() error {
-		return web.Serve(tls.NewListener(api.NewConnections().Listener(limited{listener}), settings))
-	})
+	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()
 }
 
@@ -115,7 +120,7 @@ type server struct {
 	member  *client.Member
 	books   *Books
 	log     *slog.Logger
-	roster  *fresh[rosterInForce]
+	tips    *tips
 	grants  *fresh[[]client.Grant]
 	retries chan chan struct{} // see retryLost
 
@@ -125,19 +130,11 @@ type server struct {
 	calls map[client.PublicKey]int // under way
 }
 
-type rosterInForce struct {
-	roster *client.Roster
-	ref    client.RosterRef
-}
-
 func newServer(ctx context.Context, m *client.Member, b *Books, log *slog.Logger) *server {
 	return &server{
 		member: m, books: b, log: log, calls: make(map[client.PublicKey]int), retries: make(chan chan struct{}),
 		grants: newFresh(func() ([]client.Grant, error) { return m.Grants(ctx) }),
-		roster: newFresh(func() (r rosterInForce, err error) {
-			r.roster, r.ref, err = m.RosterInForce(ctx)
-			return r, err
-		}),
+		tips:   newTips(ctx, m),
 	}
 }
 
@@ -189,14 +186,9 @@ func admit[Query, Item, End any](s *server, r *http.Request, request *officeapi.
 	if err != nil {
 		return nil, err
 	}
-	inForce, err := s.roster.get(r.Context()) // the one at hand may not know yet that a stolen key was retired
+	caller, _, err := s.tips.holder(r.Context(), key)
 	if err != nil {
-		return nil, code.Unavailable.Errorf("the office cannot learn which roster is in force (%s)", code.Of(err))
-	}
-	card, _ := inForce.roster.ByKey(key)
-	caller, holds := inForce.roster.Holder(card.Name, inForce.ref.Number)
-	if !holds || caller.Sign != key {
-		return nil, code.UnknownMember.Errorf("the office does not find this key on the roster in force")
+		return nil, err
 	}
 	defer api.ServingMember(r.Context(), key)()
 	underWay := s.countCall(key, 1)

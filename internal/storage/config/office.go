@@ -3,6 +3,8 @@ package config
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -15,7 +17,18 @@ type Office struct {
 	Database string `toml:"database" comment:"A SQLite file, which is made if it is missing, or a postgres:// URL."`
 	Listen   string `toml:"listen" comment:"Where to listen for members."`
 	Monitor  string `toml:"monitor,omitempty" comment:"Where to serve /metrics, /healthz and /readyz. It has no password."`
+
+	Proofs             string `toml:"proofs,omitempty" comment:"The folder of the proofs that watchers are sent. The default is beside a SQLite file, or else in the profile."`
+	ProofDays          int    `toml:"proof_days,omitempty" comment:"For how many days a proof is kept. The default is 7."`
+	MaxProcesses       int    `toml:"max_processes,omitempty" comment:"The most processes that serve watchers, which are started as they are needed. The default is 32."`
+	WatchersPerProcess int    `toml:"watchers_per_process,omitempty" comment:"How many watchers each serves. The default, and the most, is 16,384, or fewer if the limit on open files is under 20,000."`
 }
+
+const (
+	defaultProofDays    = 7
+	maxProofDays        = 100 * 366
+	defaultMaxProcesses = 32
+)
 
 // IsPostgres reports whether a database is named by a PostgreSQL URL, and not by the path of a SQLite file.
 func IsPostgres(database string) bool {
@@ -52,5 +65,28 @@ func (o *Office) check(dir string) (err error) {
 	default:
 		err = Locate("database", &o.Database, dir)
 	}
-	return cmp.Or(err, Locate("profile", &o.Profile, dir), (&Process{Listen: o.Listen, Monitor: o.Monitor}).CheckNetwork())
+	if err := cmp.Or(err, Locate("profile", &o.Profile, dir), (&Process{Listen: o.Listen, Monitor: o.Monitor}).CheckNetwork()); err != nil {
+		return err
+	}
+	return o.checkWatching(dir)
+}
+
+// checkWatching also fills in the defaults.
+func (o *Office) checkWatching(dir string) error {
+	switch {
+	case o.ProofDays < 0 || o.ProofDays > maxProofDays:
+		return fmt.Errorf("proof_days: give a number from 1 to %d", maxProofDays)
+	case o.MaxProcesses < 0 || o.WatchersPerProcess < 0:
+		return errors.New("max_processes, watchers_per_process: neither may be negative")
+	}
+	o.ProofDays, o.MaxProcesses = cmp.Or(o.ProofDays, defaultProofDays), cmp.Or(o.MaxProcesses, defaultMaxProcesses)
+	switch {
+	case o.Proofs != "":
+		return Locate("proofs", &o.Proofs, dir)
+	case IsPostgres(o.Database):
+		o.Proofs = filepath.Join(o.Profile, "proofs")
+	default:
+		o.Proofs = o.Database + ".proofs"
+	}
+	return nil
 }

@@ -1,0 +1,245 @@
+package books
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/push"
+	"tidewater.example/sealed/internal/service/books/watchers"
+)
+
+const (
+	// newsEvery is the longest time without news.
+	newsEvery = time.Second
+	// maxKeptNews bounds the news that is kept for a process that is slow to ask, in entries.
+	// That is 13 s of 20,000 trades a second.
+	maxKeptNews = 1 << 18
+	// maxKeptCount bounds it on a quiet ledger.
+	maxKeptCount = 1 << 12
+)
+
+// A feed is the watchers.Source of an office. It reads each commit back once, for all watchers in all processes.
+type feed struct {
+	member *client.Member
+	books  *Books
+	tips   *tips
+	keeper *keeper
+	past   func(context.Context) (Past, error)
+	log    *slog.Logger
+
+	// paging keeps a crowd of watchers that catch up to half of the database's connections, so that calls are still answered.
+	paging *semaphore.Weighted
+	// judged is the roster of the latest trades. It is set before they are committed.
+	judged atomic.Pointer[rosterInForce]
+
+	mu      sync.Mutex
+	kept    []*watchers.News // consecutive
+	weight  int
+	arrived chan struct{} // closed, and replaced, at each news
+}
+
+// A feedState is what the next news goes on from.
+type feedState struct {
+	watchers.Horizon
+	comeback    int64     // the number of the last that was in the news
+	confirmedAt time.Time // when the books last held the whole ledger, by a tip that was asked for then
+}
+
+// run makes news until the context ends. It waits for a migration, whose rows are not to be believed.
+func (f *feed) run(ctx context.Context) error {
+	if err := f.books.Await(ctx, 0); err != nil {
+		return err
+	}
+	if err := f.tips.awaitFirst(ctx); err != nil { // so that the first news is true about how far the books are behind
+		return err
+	}
+	state := feedState{Horizon: watchers.Horizon{Through: f.books.Position()}, comeback: f.books.returns.posted.Load(), confirmedAt: time.UnixMilli(0)}
+	for number := uint64(1); ; {
+		position, advanced := f.books.watch()
+		news, err := f.read(ctx, &state, min(position, state.Through+maxNews))
+		if err == nil {
+			news.Number = number
+			number++
+			f.publish(news)
+		} else if ctx.Err() == nil { // Books.Watch ends the office if this lasts
+			f.log.Warn("failed to read the latest trades for the watchers", "error", err)
+		}
+		if err == nil && state.Through < position {
+			continue
+		}
+		select {
+		case <-advanced:
+		case <-f.tips.proven:
+		case <-time.After(newsEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// read returns the news up to a position. It moves the state unless it fails.
+func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*watchers.News, error) {
+	b, next, news := f.books, *state, new(watchers.News)
+	next.Through = through
+	returned := b.returns.posted.Load() // it counts every comeback from before the commit of that position
+	if through > state.Through || returned > state.comeback {
+		err := b.readOn(ctx, b.readers, maxSilence, func(v *view) error { // not in line behind the calls
+			trades, err := v.tradesBetween(state.Through, through)
+			if err != nil {
+				return err
+			}
+			if len(trades) > 0 {
+				next.TimeMs = max(next.TimeMs, uint64(trades[len(trades)-1].timeMs))
+			}
+			if news.Entries, err = b.watched(v, trades, through); err != nil || returned == state.comeback {
+				return err
+			}
+			next.comeback = returned
+			news.Returned, err = f.returnedSince(v, state.comeback, returned, through)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if tip := f.tips.reached(through); tip != nil {
+		next.TimeMs, next.Epoch = max(next.TimeMs, uint64(tip.Time.UnixMilli())), max(next.Epoch, tip.Epoch)
+		next.confirmedAt = tip.askedAt
+	}
+	for _, r := range []*rosterInForce{f.judged.Load(), f.tips.roster()} {
+		if r != nil && r.ref.Number > next.Roster.Number {
+			news.Retired = append(news.Retired, retiredBetween(r.roster, next.Roster.Number, r.ref.Number)...)
+			next.Roster = r.ref
+		}
+	}
+	next.Stale, next.ProofsFromMs = time.Since(next.confirmedAt), f.keeper.fromMs()
+	*state, news.Horizon = next, next.Horizon
+	return news, nil
+}
+
+// noteRoster is told that of some trades before they are committed. A trade that returns has an old one.
+func (f *feed) noteRoster(r *client.Roster, ref client.RosterRef) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if known := f.judged.Load(); known == nil || known.ref.Number < ref.Number {
+		f.judged.Store(&rosterInForce{r, ref})
+	}
+}
+
+// returnedSince returns the entries of the comebacks after one number, and up to another.
+func (f *feed) returnedSince(v *view, after, last int64, through uint64) ([]*watchers.Entry, error) {
+	comebacks, err := v.comebacks()
+	if err != nil {
+		return nil, err
+	}
+	var positions []int64
+	for i := len(comebacks) - 1; i >= 0; i-- {
+		if c := comebacks[i]; c.number > after && c.number <= last && uint64(c.position) <= through {
+			positions = append(positions, c.position)
+		}
+	}
+	return f.books.watchedAt(v, positions, through)
+}
+
+// retiredBetween returns the keys that the rosters after one number, and up to another, have retired.
+func retiredBetween(r *client.Roster, after, last uint64) (keys []client.PublicKey) {
+	for i := range r.Cards {
+		if c := &r.Cards[i]; c.Retired() && c.Until > after && c.Until <= last {
+			keys = append(keys, c.Sign)
+		}
+	}
+	return keys
+}
+
+func (f *feed) publish(news *watchers.News) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.kept, f.weight = append(f.kept, news), f.weight+len(news.Entries)
+	for f.weight > maxKeptNews || len(f.kept) > maxKeptCount {
+		f.weight -= len(f.kept[0].Entries)
+		f.kept[0], f.kept = nil, f.kept[1:]
+	}
+	close(f.arrived)
+	f.arrived = make(chan struct{})
+}
+
+// Next implements watchers.Source.
+func (f *feed) Next(ctx context.Context, after uint64) (*watchers.News, error) {
+	for {
+		news, arrived := f.keptAfter(after)
+		if news != nil {
+			return news, nil
+		}
+		select {
+		case <-arrived:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (f *feed) keptAfter(number uint64) (_ *watchers.News, arrived <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.kept) == 0 {
+		return nil, f.arrived
+	}
+	switch first, latest := f.kept[0], f.kept[len(f.kept)-1]; {
+	case number >= latest.Number:
+		return nil, f.arrived
+	case number == 0 || number+1 < first.Number:
+		return latest, nil
+	default:
+		return f.kept[number+1-first.Number], nil
+	}
+}
+
+// Admit implements watchers.Source.
+func (f *feed) Admit(ctx context.Context, key client.PublicKey) (watchers.Admission, error) {
+	caller, ref, err := f.tips.holder(ctx, key)
+	return watchers.Admission{Member: caller.Name, Roster: ref.Number}, err
+}
+
+// Page implements watchers.Source.
+func (f *feed) Page(ctx context.Context, span watchers.Span) (watchers.Page, error) {
+	if err := f.paging.Acquire(ctx, 1); err != nil {
+		return watchers.Page{}, err
+	}
+	defer f.paging.Release(1)
+	return f.books.page(ctx, span)
+}
+
+// Returned implements watchers.Source.
+func (f *feed) Returned(ctx context.Context, span watchers.Span) ([]*watchers.Entry, error) {
+	writtenOff, err := f.tips.writtenOff(ctx)
+	if err != nil || len(writtenOff) == 0 { // the ledger never takes a write-off back, so no trade has returned either
+		return nil, err
+	}
+	past, err := f.past(ctx)
+	if err != nil {
+		return nil, code.Unavailable.Errorf("the office cannot learn which trades are written off (%s)", code.Of(err))
+	}
+	if err := f.paging.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer f.paging.Release(1)
+	return f.books.returned(ctx, span, past, writtenOff, f.keeper.fromMs())
+}
+
+// Handover implements watchers.Source.
+func (f *feed) Handover(ctx context.Context, epoch uint64) (push.Handover, error) {
+	return f.member.Handover(ctx, epoch)
+}
+
+// WantTime implements watchers.Source.
+func (f *feed) WantTime(timeMs uint64) { f.tips.want(time.UnixMilli(int64(timeMs))) }
+
+// Missed implements watchers.Source.
+func (f *feed) Missed(position uint64) { f.keeper.doubt(position) }

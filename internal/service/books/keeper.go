@@ -1,0 +1,229 @@
+package books
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/service/books/proofs"
+)
+
+const (
+	// pruneEvery is how often the files of expired proofs are removed.
+	pruneEvery = time.Minute
+	// mendPause is the wait after a failure to mend, such as a full disk, so that the ledger is not read in vain again and again.
+	mendPause = 10 * time.Second
+	// mendSilence is how long a mending may get no trade, as from an archive that is down, before other files have their turn.
+	mendSilence = 30 * time.Second
+	// unsyncedSegments is how many of the last files are checked at a start. They hold 50 s of 20,000 trades a second,
+	// and a kernel writes within 35 s. Whatever else a crash has cost is found by the first watcher that needs it.
+	unsyncedSegments = 16
+	// maxPut bounds the trades that a mending holds before it writes them.
+	maxPut = 512
+)
+
+// A keeper sees to it that the files have the proof of each trade in the books that names a member, for so long after its block.
+//
+// Proofs are written before their trades are committed. Any that the files lack are read from the ledger again: after a crash,
+// a full disk or a lost folder, and when the books are an earlier build's. That is done for a whole file at a time, and never
+// for one member, or the dealers would see which trades are that member's.
+type keeper struct {
+	books  *Books
+	files  *proofs.Writer
+	dir    string
+	keep   time.Duration
+	tips   *tips // whose time says what has expired, so that a wrong clock here removes nothing
+	source RangeSource
+	log    *slog.Logger
+	woken  chan struct{}
+
+	mu      sync.Mutex
+	doubted map[proofs.Segment]time.Time // the files that may lack a proof, and when a watcher last found so
+	failing bool                         // the last write did
+}
+
+// fromMs returns the time before which proofs have expired.
+func (k *keeper) fromMs() uint64 { return uint64(max(k.tips.time().Add(-k.keep).UnixMilli(), 0)) }
+
+// put stores the proofs of trades that are about to be committed. A failure does not hold up the books, which bill without them.
+func (k *keeper) put(trades []*client.Trade) {
+	var items []proofs.Item
+	for from, i := k.fromMs(), 0; i < len(trades); i++ {
+		if t := trades[i]; t.Proof != nil && uint64(t.Time.UnixMilli()) >= from {
+			items = append(items, proofs.Item{Position: t.Position, ID: t.ID, Proof: t.Proof})
+		}
+	}
+	err := k.files.Put(items)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil && !k.failing {
+		k.log.Error("failed to store proofs, so watchers wait for them; make room, or lower proof_days", "error", err)
+	}
+	k.failing = err != nil
+}
+
+// doubt has the file of a position checked, before those that no watcher waits for.
+func (k *keeper) doubt(position uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.doubted[proofs.SegmentOf(position)] = time.Now()
+	signal(k.woken)
+}
+
+// run mends and prunes the files until the context ends.
+func (k *keeper) run(ctx context.Context) error {
+	if err := k.books.Await(ctx, 0); err != nil {
+		return err
+	}
+	if err := k.tips.awaitFirst(ctx); err != nil {
+		return err
+	}
+	var prunedAt time.Time
+	for ctx.Err() == nil {
+		var err error
+		if time.Since(prunedAt) >= pruneEvery {
+			if err = k.prune(ctx, prunedAt.IsZero()); err == nil {
+				prunedAt = time.Now()
+			}
+		}
+		segment, found := k.takeDoubted()
+		if found {
+			err = errors.Join(err, k.mend(ctx, segment))
+		}
+		if err != nil && ctx.Err() == nil {
+			k.log.Warn("failed to mend or to prune the files of proofs", "error", err)
+			sleep(ctx, mendPause)
+		} else if !found {
+			select {
+			case <-k.woken:
+			case <-time.After(pruneEvery):
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// prune removes the files whose proofs have all expired. At the start it also doubts those that a stop may have left short.
+func (k *keeper) prune(ctx context.Context, atStart bool) error {
+	var expired uint64
+	position := k.books.Position()
+	err := k.books.read(ctx, func(v *view) (err error) {
+		expired, err = v.savedBefore(time.UnixMilli(int64(k.fromMs())), position)
+		return err
+	})
+	if err == nil {
+		err = k.files.DropBefore(proofs.SegmentOf(expired + 1))
+	}
+	if err != nil || !atStart || expired == position {
+		return err
+	}
+	held, err := k.files.Segments()
+	for _, segment := range suspects(held, proofs.SegmentOf(expired+1), proofs.SegmentOf(position)) {
+		k.doubtLater(segment)
+	}
+	return err
+}
+
+// suspects returns the segments from first to last that a start checks: the last few, those with no file, and
+// the one after each of those, since mending goes from the latest to the earliest and may have been stopped there.
+func suspects(held []proofs.Segment, first, last proofs.Segment) (doubted []proofs.Segment) {
+	afterGap := false
+	for segment := first; segment <= last; segment++ {
+		_, hasFile := slices.BinarySearch(held, segment)
+		if !hasFile || afterGap || last-segment < unsyncedSegments {
+			doubted = append(doubted, segment)
+		}
+		afterGap = !hasFile
+	}
+	return doubted
+}
+
+func (k *keeper) doubtLater(segment proofs.Segment) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, doubted := k.doubted[segment]; !doubted {
+		k.doubted[segment] = time.Time{}
+	}
+}
+
+// takeDoubted returns the segment that a watcher has missed last, or else the latest.
+func (k *keeper) takeDoubted() (_ proofs.Segment, found bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.doubted) == 0 {
+		return 0, false
+	}
+	segment := slices.MaxFunc(slices.Collect(maps.Keys(k.doubted)), func(a, b proofs.Segment) int {
+		return cmp.Or(k.doubted[a].Compare(k.doubted[b]), cmp.Compare(a, b))
+	})
+	delete(k.doubted, segment)
+	return segment, true
+}
+
+// mend reads from the ledger all that lies between the first and the last proof that a file lacks.
+// If that fails, the next watcher that needs one of them has the file doubted again.
+func (k *keeper) mend(ctx context.Context, segment proofs.Segment) error {
+	missing, err := k.missing(ctx, segment)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	first, last := missing[0], missing[len(missing)-1]
+	k.log.Info("reading proofs from the ledger", "from", first, "to", last, "missing", len(missing))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(mendSilence, cancel)
+	defer watchdog.Stop()
+	var items []proofs.Item
+	for t, err := range k.source.SettleRange(ctx, client.Range{From: first, To: last, Proofs: true}) {
+		if err != nil {
+			return errors.Join(err, k.files.Put(items))
+		}
+		watchdog.Reset(mendSilence)
+		if _, lacked := slices.BinarySearch(missing, t.Position); lacked {
+			items = append(items, proofs.Item{Position: t.Position, ID: t.ID, Proof: t.Proof})
+		}
+		if len(items) == maxPut {
+			if err := k.files.Put(items); err != nil {
+				return err
+			}
+			items = items[:0]
+		}
+	}
+	return k.files.Put(items)
+}
+
+// missing returns, in order, the positions of a segment whose proofs should be in its file and are not.
+func (k *keeper) missing(ctx context.Context, segment proofs.Segment) (positions []uint64, _ error) {
+	files := proofs.Reader{Dir: k.dir}
+	defer files.Close()
+	from, last := k.fromMs(), min(segment.Last(), k.books.Position())
+	for after := segment.First() - 1; after < last; after += maxNews {
+		var trades []trade
+		err := k.books.read(ctx, func(v *view) (err error) {
+			trades, err = v.tradesBetween(after, min(after+maxNews, last))
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range trades {
+			if !t.named() || uint64(t.timeMs) < from {
+				continue
+			}
+			_, err := files.Read(uint64(t.position), client.ID(t.id))
+			if errors.Is(err, proofs.ErrMissing) {
+				positions = append(positions, uint64(t.position))
+			} else if err != nil && !errors.Is(err, proofs.ErrUnprovable) {
+				return nil, err
+			}
+		}
+	}
+	return positions, nil
+}

@@ -1,0 +1,115 @@
+package books
+
+// These are the reads that watches make. They give what the inbox gives, with the names of both parties.
+
+import (
+	"context"
+	"slices"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/service/books/watchers"
+)
+
+const (
+	// maxPage bounds the entries of a watcher's page. It is large, since finding the first costs a busy member's whole stretch.
+	maxPage = 4096
+	// maxPageStretches bounds the stretches that a page looks through, so that a long quiet spell takes turns with other members.
+	maxPageStretches = 64
+	// maxNews bounds the trades of one news.
+	maxNews = 8192
+)
+
+// watched returns the entries of those trades that name a member, as of a position.
+func (b *Books) watched(v *view, trades []trade, through uint64) ([]*watchers.Entry, error) {
+	trades = slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return !t.named() })
+	if len(trades) == 0 {
+		return nil, nil
+	}
+	repeats, endedBy, err := b.endings.links(v, trades, int64(through))
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]*watchers.Entry, len(trades))
+	for i, t := range trades {
+		entries[i] = &watchers.Entry{
+			Position: uint64(t.position), TimeMs: uint64(t.timeMs), ID: client.ID(t.id), Repeats: uint64(repeats[i]), EndedBy: uint64(endedBy[i]),
+			Author: string(t.author), Counterparty: string(t.counterparty),
+		}
+	}
+	return entries, nil
+}
+
+func (t *trade) named() bool { return t.author != "" || t.counterparty != "" }
+
+func (b *Books) watchedAt(v *view, positions []int64, through uint64) ([]*watchers.Entry, error) {
+	trades, err := v.tradesAt(positions...)
+	if err != nil {
+		return nil, err
+	}
+	return b.watched(v, trades, through)
+}
+
+// tradesBetween returns all trades after one position and up to another, which the books have reached.
+func (v *view) tradesBetween(after, through uint64) ([]trade, error) {
+	var t trade
+	trades, found := make([]trade, through-after), 0
+	_, err := v.rows(&t, `position > $1 AND position <= $2`, []any{int64(after), int64(through)}, func() {
+		if i := uint64(t.position) - after - 1; i < uint64(len(trades)) && trades[i].position == 0 {
+			trades[i] = t
+			found++
+		}
+	})
+	if err == nil && found != len(trades) {
+		return nil, v.damaged("trades lacks a position from %d to %d", after+1, through)
+	}
+	return trades, err
+}
+
+// page is watchers.Source.Page.
+func (b *Books) page(ctx context.Context, span watchers.Span) (page watchers.Page, _ error) {
+	err := b.read(ctx, func(v *view) (err error) {
+		var positions []int64
+		visited := 0
+		for first, last := range stretches(span.After, span.Through, stretchBits) {
+			own, err := v.ownPositions(span.Member, first, last)
+			if err != nil {
+				return err
+			}
+			positions, page.Through = append(positions, own...), uint64(last)
+			if len(positions) > maxPage {
+				positions, page.Through = positions[:maxPage], uint64(positions[maxPage-1])
+			}
+			visited++
+			if len(positions) == maxPage || visited == maxPageStretches {
+				break
+			}
+		}
+		page.Entries, err = b.watchedAt(v, positions, span.Through)
+		return err
+	})
+	return page, err
+}
+
+// returned is watchers.Source.Returned. Besides the trades that came back to these books behind the cursor, it gives the member's
+// trades in the ledger's written-off spans, if their proofs have not expired. These books have those, and another office may have lacked them.
+func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, writtenOff []client.Span, proofsFromMs uint64) (entries []*watchers.Entry, _ error) {
+	err := b.read(ctx, func(v *view) error {
+		certain, err := v.gap(span.Member, span.After, past)
+		if err != nil {
+			return err
+		}
+		possible, err := v.ownWithin(span.Member, writtenOff, span.After+1) // a Pong can put a cursor right on a lost trade
+		if err != nil {
+			return err
+		}
+		positions := slices.Concat(certain, possible)
+		slices.Sort(positions)
+		entries, err = b.watchedAt(v, slices.Compact(positions), span.Through)
+		entries = slices.DeleteFunc(entries, func(e *watchers.Entry) bool {
+			_, isCertain := slices.BinarySearch(certain, int64(e.Position))
+			return !isCertain && e.TimeMs < proofsFromMs
+		})
+		return err
+	})
+	return entries, err
+}

@@ -1,0 +1,138 @@
+package watchers
+
+// A worker's Source is its pool's, called over a socket. Both ends are of one build, so the encoding is Go's own and may change freely.
+
+import (
+	"context"
+	"errors"
+	"net/rpc"
+	"sync/atomic"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/push"
+)
+
+const serviceName = "Source"
+
+var errPoolEnded = code.Unavailable.Errorf("the office is stopping")
+
+// A Reply is the result of a worker's call. It is exported for package rpc.
+type Reply[T any] struct {
+	Value   T
+	Refusal *code.Error // an error that is for the member; any other travels as text
+}
+
+func (r *Reply[T]) set(value T, err error) error {
+	r.Value = value
+	if refusal, coded := errors.AsType[*code.Error](err); coded {
+		r.Refusal = refusal
+		return nil
+	}
+	return err
+}
+
+// NextCall is the argument of Next. It is exported for package rpc.
+type NextCall struct {
+	After uint64
+	Ended int64 // the worker's connections so far
+}
+
+// A service is a Source in the form of package rpc.
+type service struct {
+	ctx      context.Context // ends with the worker
+	settings Settings
+	source   Source
+	ended    *atomic.Int64
+}
+
+func (s *service) Settings(_ int, r *Reply[Settings]) error { return r.set(s.settings, nil) }
+func (s *service) Page(span Span, r *Reply[Page]) error     { return r.set(s.source.Page(s.ctx, span)) }
+
+func (s *service) Next(c NextCall, r *Reply[*News]) error {
+	s.ended.Store(c.Ended)
+	return r.set(s.source.Next(s.ctx, c.After))
+}
+
+func (s *service) Admit(key sign.PublicKey, r *Reply[Admission]) error {
+	ctx, cancel := context.WithTimeout(s.ctx, admitTimeout)
+	defer cancel()
+	return r.set(s.source.Admit(ctx, key))
+}
+
+func (s *service) Returned(span Span, r *Reply[[]*Entry]) error {
+	return r.set(s.source.Returned(s.ctx, span))
+}
+
+func (s *service) Handover(epoch uint64, r *Reply[push.Handover]) error {
+	ctx, cancel := context.WithTimeout(s.ctx, admitTimeout)
+	defer cancel()
+	return r.set(s.source.Handover(ctx, epoch))
+}
+
+func (s *service) WantTime(timeMs uint64, _ *Reply[bool]) error {
+	s.source.WantTime(timeMs)
+	return nil
+}
+
+func (s *service) Missed(position uint64, _ *Reply[bool]) error {
+	s.source.Missed(position)
+	return nil
+}
+
+// A remote is the Source of a worker.
+type remote struct {
+	client *rpc.Client
+	ended  atomic.Int64 // connections
+}
+
+func call[T any](ctx context.Context, r *remote, method string, argument any) (none T, _ error) {
+	var reply Reply[T]
+	select {
+	case <-ctx.Done():
+		return none, code.Unavailable.After(retryAfter, "the office has not answered its own process in time")
+	case done := <-r.client.Go(serviceName+"."+method, argument, &reply, make(chan *rpc.Call, 1)).Done:
+		_, ofSource := errors.AsType[rpc.ServerError](done.Error)
+		switch {
+		case ofSource:
+			return none, done.Error
+		case done.Error != nil:
+			return none, errPoolEnded
+		case reply.Refusal != nil:
+			return none, reply.Refusal
+		}
+		return reply.Value, nil
+	}
+}
+
+func (r *remote) Next(ctx context.Context, after uint64) (*News, error) {
+	news, err := call[*News](ctx, r, "Next", NextCall{after, r.ended.Load()})
+	if err != nil { // it fails only when the office does, which says why in its own log
+		return nil, errPoolEnded
+	}
+	return news, nil
+}
+
+func (r *remote) Admit(ctx context.Context, key sign.PublicKey) (Admission, error) {
+	return call[Admission](ctx, r, "Admit", key)
+}
+
+func (r *remote) Page(ctx context.Context, span Span) (Page, error) {
+	return call[Page](ctx, r, "Page", span)
+}
+
+func (r *remote) Returned(ctx context.Context, span Span) ([]*Entry, error) {
+	return call[[]*Entry](ctx, r, "Returned", span)
+}
+
+func (r *remote) Handover(ctx context.Context, epoch uint64) (push.Handover, error) {
+	return call[push.Handover](ctx, r, "Handover", epoch)
+}
+
+func (r *remote) WantTime(timeMs uint64) {
+	r.client.Go(serviceName+".WantTime", timeMs, new(Reply[bool]), nil)
+}
+
+func (r *remote) Missed(position uint64) {
+	r.client.Go(serviceName+".Missed", position, new(Reply[bool]), nil)
+}
