@@ -26,6 +26,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [ibft-waits](ibft-waits.md) | How long that engine waits for a round. |
 | **Committees** | |
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
+| [sites-are-known](sites-are-known.md) | Where a node's site is recorded, packing pools by site, and why pools stay even. |
 | [handover](handover.md) | Which re-sharings count, whose clock ends a wait, and what a handover costs. |
 | [node-keys](node-keys.md) | Making an old copy of a node worthless: the ratchet, links that prove keys, and resets. |
 | [committee-proofs](committee-proofs.md) | Proving any committee from genesis in 13 KB, so that receipts, clients and gateways do not grow with age. |

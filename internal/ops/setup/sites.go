@@ -126,6 +126,7 @@ type Spread struct {
 	Nodes       int    `json:"nodes"`
 	Gateways    int    `json:"gateways"`
 	SeatsAtMost int    `json:"seats_at_most"` // that a draw could give it
+	Pools       []int  `json:"pools"`         // the seats in whose pools it has a node
 
 	// CouldStopSaving says that the site has every gateway, or could win more seats than may be faulty.
 	CouldStopSaving bool `json:"could_stop_saving"`
@@ -143,6 +144,7 @@ func Spreads(r *genesis.Registry) (spreads []Spread) {
 	reach := draw.Reach(r.Pools, r.Sites.Of)
 	for _, site := range r.Sites.Names() {
 		s := Spread{Site: site, Nodes: nodes[site], Gateways: gateways[site], SeatsAtMost: reach[site].Len()}
+		s.Pools = slices.AppendSeq([]int{}, reach[site].Each())
 		s.CouldStopSaving = s.SeatsAtMost > r.Size().Faulty() || s.Gateways > 0 && s.Gateways == len(r.Gateways)
 		spreads = append(spreads, s)
 	}

@@ -62,7 +62,7 @@ func (r *LedgerReport) printSites(w io.Writer) {
 	}
 	var now, atWorst []string
 	for _, s := range r.Sites {
-		fmt.Fprintf(w, "site\t%s: nodes %d, gateways %d, seats %d, at most %d after a draw\n", s.Site, s.Nodes, s.Gateways, s.Seats, s.SeatsAtMost)
+		fmt.Fprintf(w, "site\t%s: nodes %d, gateways %d, seats %d, at most %d after a draw, from the pools %v\n", s.Site, s.Nodes, s.Gateways, s.Seats, s.SeatsAtMost, s.Pools)
 		if s.StopsSavingNow != nil && *s.StopsSavingNow {
 			now = append(now, s.Site)
 		}
@@ -82,7 +82,7 @@ func (r *LedgerReport) printSites(w io.Writer) {
 	if r.Problem == "" {
 		fmt.Fprintf(w, "site loss\tnow: %s\n", verdict(now))
 	}
-	fmt.Fprintf(w, "site loss\tat worst after a draw: %s\n", verdict(atWorst))
+	fmt.Fprintf(w, "site loss\tat worst after a draw, if all else is up: %s\n", verdict(atWorst))
 	if r.Unsited > 0 {
 		fmt.Fprintf(w, "no site\t%d of the nodes and gateways, which those counts leave out\n", r.Unsited)
 	}

@@ -61,7 +61,7 @@ func TestWhichSitesLossWouldStopSaving(t *testing.T) {
 				return strings.Contains(strings.ReplaceAll(text.String(), "saving would stop ", ""), fmt.Sprint(when, ": ", verdict, "\n"))
 			}
 			saving := problem == ""
-			if says("now", c.now) != saving || (r.Sites[0].StopsSavingNow != nil) != saving || !says("at worst after a draw", c.atWorst) {
+			if says("now", c.now) != saving || (r.Sites[0].StopsSavingNow != nil) != saving || !says("at worst after a draw, if all else is up", c.atWorst) {
 				t.Errorf("%s, with the problem %q:\n%s", c.name, problem, text)
 			}
 		}

@@ -67,6 +67,17 @@ func bestFit(room []int, want int) int {
 	return best
 }
 
+// reach returns the seats in whose pools each name has a node.
+func reach(pools [][]committee.Node, nameOf func(committee.Node) string) map[string]quorum.Seats {
+	seats := map[string]quorum.Seats{}
+	for seat, pool := range pools {
+		for _, node := range pool {
+			seats[nameOf(node)] |= 1 << seat
+		}
+	}
+	return seats
+}
+
 // CheckPools refuses a layout with an empty pool, or in which one operator could
 // win more seats than may be faulty.
 func CheckPools(pools [][]committee.Node) error {
@@ -74,17 +85,14 @@ func CheckPools(pools [][]committee.Node) error {
 	if !n.Valid() {
 		return code.BadConfig.Errorf("%d pools: want %d to %d", n, quorum.MinSeats, quorum.MaxSeats)
 	}
-	reach := map[string]quorum.Seats{}
 	for seat, pool := range pools {
 		if len(pool) == 0 {
 			return code.BadConfig.Errorf("pool %d has no node", seat)
 		}
-		for _, node := range pool {
-			reach[node.Operator] |= 1 << seat
-		}
 	}
-	for _, operator := range slices.Sorted(maps.Keys(reach)) {
-		if seats := reach[operator].Len(); seats > n.Faulty() {
+	reaches := reach(pools, operatorOf)
+	for _, operator := range slices.Sorted(maps.Keys(reaches)) {
+		if seats := reaches[operator].Len(); seats > n.Faulty() {
 			return code.BadConfig.Errorf("operator %q could hold %d of %d seats, and the limit is %d: add other operators' nodes or remove some of its own",
 				operator, seats, n, n.Faulty())
 		}

@@ -14,15 +14,9 @@ type SiteOf func(sign.PublicKey) string
 
 // Reach returns the seats that each named site could win, which are those of the pools that it has a node in.
 func Reach(pools [][]committee.Node, siteOf SiteOf) map[string]quorum.Seats {
-	reach := make(map[string]quorum.Seats)
-	for seat, pool := range pools {
-		for _, node := range pool {
-			if site := siteOf(node.Key); site != "" {
-				reach[site] |= 1 << seat
-			}
-		}
-	}
-	return reach
+	named := reach(pools, func(node committee.Node) string { return siteOf(node.Key) })
+	delete(named, "")
+	return named
 }
 
 // PoolsBySite is [Pools], but keeps each pool within one site where the numbers allow it. The pools have the same
@@ -44,9 +38,13 @@ func PoolsBySite(nodes []committee.Node, n quorum.Size, siteOf SiteOf) ([][]comm
 }
 
 // excess returns by how many seats the most crowded site is over the number that may be faulty.
-func excess(pools [][]committee.Node, siteOf SiteOf) (most int) {
-	for _, seats := range Reach(pools, siteOf) {
-		most = max(most, seats.Len()-quorum.Size(len(pools)).Faulty())
+func excess(pools [][]committee.Node, siteOf SiteOf) int {
+	return max(0, widest(Reach(pools, siteOf))-quorum.Size(len(pools)).Faulty())
+}
+
+func widest(reaches map[string]quorum.Seats) (most int) {
+	for _, seats := range reaches {
+		most = max(most, seats.Len())
 	}
 	return most
 }
@@ -70,7 +68,7 @@ func packSites(nodes []committee.Node, n quorum.Size, siteOf SiteOf) (pools [][]
 		own, room = takePools(room, len(site), n.Faulty())
 		site = slices.Concat(groups(site, operatorOf)...)
 		whole, left := site[:sum(own)], site[sum(own):]
-		pools = append(pools, pack(whole, own, operatorOf)...)
+		pools = append(pools, packSite(whole, own)...)
 		for _, node := range left {
 			// Scraps of one size are packed in the order of these names, which keeps an operator's together.
 			scrap[node.Key] = left[0].Operator + " " + name
@@ -78,6 +76,20 @@ func packSites(nodes []committee.Node, n quorum.Size, siteOf SiteOf) (pools [][]
 		rest = append(rest, left...)
 	}
 	return append(pools, pack(rest, room, func(node committee.Node) string { return scrap[node.Key] })...)
+}
+
+// packSite fills one site's pools. The best fit keeps most operators whole but scatters the last
+// ones, which are the same at every site, so the operators go end to end if that spreads none as far.
+func packSite(nodes []committee.Node, sizes []int) [][]committee.Node {
+	fitted := pack(nodes, sizes, operatorOf)
+	var inTurn [][]committee.Node
+	for _, size := range sizes {
+		inTurn, nodes = append(inTurn, slices.Clone(nodes[:size])), nodes[size:]
+	}
+	if widest(reach(inTurn, operatorOf)) < widest(reach(fitted, operatorOf)) {
+		return inTurn
+	}
+	return fitted
 }
 
 // takePools chooses the pools that a site of so many nodes fills alone, from sizes that fall by at most one.

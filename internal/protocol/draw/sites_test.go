@@ -63,6 +63,16 @@ func TestPoolsStayWithinASite(t *testing.T) {
 	}
 }
 
+func TestAnOperatorAtEverySiteStaysInFewPools(t *testing.T) {
+	for operators, most := range map[int]int{4: 20, 5: 16, 8: 8, 10: 12, 20: 8} {
+		p := place(operators, 150, 150, 150, 150)
+		pools, err := PoolsBySite(p.nodes, 64, p.siteOf)
+		if got := widest(reach(pools, operatorOf)); err != nil || got != most {
+			t.Errorf("one of %d operators is in %d pools, and not %d: %v", operators, got, most, err)
+		}
+	}
+}
+
 func TestAnyLayoutBySiteHasEveryNodeOnceAndEvenPools(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	byName := func(a, b committee.Node) int { return slices.Compare(a.Key[:], b.Key[:]) }
