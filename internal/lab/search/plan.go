@@ -18,6 +18,9 @@ type Plan struct {
 	Pool  int // nodes for each seat
 	HopMs int // the longest delay between two hosts, one way
 
+	// VotesToAll is the chance, in percent, that a node sends its votes to all. The others send them to the proposer.
+	VotesToAll int `json:",omitempty"`
+
 	Scaled bool `json:",omitempty"` // f liars cost a search for data what 21 would
 
 	Liars         int  // in each committee; at most f
@@ -45,7 +48,7 @@ type Plan struct {
 	Events []Event `json:",omitempty"`
 	Vanish bool    `json:",omitempty"` // once the last committee has signed, all other nodes stop for good
 
-	// A plan with storms uses only these fields and the first four. See [NewStormPlan].
+	// A plan with storms uses only these fields and the first five. See [NewStormPlan].
 	Storms   int      `json:",omitempty"` // each is followed by a calm, in which saving must resume
 	StormS   int      `json:",omitempty"` // about how long each lasts, in seconds
 	RoundS   int      `json:",omitempty"` // how long a committee sits; 0 for a day
@@ -136,7 +139,7 @@ func NewPlan(seed uint64, seats []int) Plan {
 			"node serves ": oneOf(r, 0, 20, 50, 80), "node hears ": oneOf(r, 0, 0, 20), "node sends ": oneOf(r, 0, 20, 50),
 			"node calls ": oneOf(r, 0, 0, 20), "gateway calls ": oneOf(r, 0, 0, 30), "gateway sends ": oneOf(r, 0, 30),
 		},
-		Rules: make(map[string]Rule),
+		Rules: make(map[string]Rule), VotesToAll: drawVotesToAll(seed),
 	}
 	p.Liars = quorum.Size(p.Seats).Faulty() - oneOf(r, 0, 0, 0, 0, 0, 1)
 	if names := generator(seed, "liars"); r.IntN(2) == 0 {
@@ -190,6 +193,13 @@ func NewPlan(seed uint64, seats []int) Plan {
 		p.Feeds = append(p.Feeds, Feed{From: Faults, EveryMs: 100, Count: 40})
 	}
 	return p
+}
+
+func drawVotesToAll(seed uint64) int { return oneOf(generator(seed, "votes"), 0, 70, 100, 100) }
+
+// collects reports whether a node sends its votes only to the proposer.
+func (p Plan) collects(node string) bool {
+	return generator(p.Seed, "votes of "+node).IntN(100) >= p.VotesToAll
 }
 
 func somePeers(r *rand.Rand, who ...string) Peers {
@@ -266,6 +276,7 @@ func (p Plan) Simpler() (plans []Plan) {
 	try(func(q *Plan) { q.LyingStandbys = 0 })
 	try(func(q *Plan) { q.Vanish = false })
 	try(func(q *Plan) { q.Scaled = false })
+	try(func(q *Plan) { q.VotesToAll = 0 })
 	try(func(q *Plan) { q.Pool = 1 })
 	try(func(q *Plan) { q.HopMs = 1 })
 	return plans

@@ -60,3 +60,21 @@ func TestAPrintedPlanOfStormsIsThePlanAndShrinksToOneCalmStorm(t *testing.T) {
 		}
 	}
 }
+
+func TestPlansDrawBothWaysOfVotingAndAMixture(t *testing.T) {
+	for name, draw := range map[string]func(uint64, []int) Plan{"liars": NewPlan, "storms": NewStormPlan} {
+		var none, some, all bool
+		for seed := range uint64(50) {
+			p, collecting := draw(seed, []int{7}), 0
+			for i := range p.Seats {
+				if p.collects(fmt.Sprint("n", i)) {
+					collecting++
+				}
+			}
+			none, some, all = none || collecting == 0, some || collecting%p.Seats != 0, all || collecting == p.Seats
+		}
+		if !none || !some || !all {
+			t.Errorf("%s: there are plans in which no node collects: %v, some: %v, all: %v", name, none, some, all)
+		}
+	}
+}

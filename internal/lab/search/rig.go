@@ -98,6 +98,7 @@ func Try(t *testing.T, p Plan, h Hooks) {
 	}
 	options := sim.Options{
 		Seats: p.Seats, Pool: p.Pool, Gateways: 2, Archives: p.Archives,
+		Collects: func(node *sim.Process) bool { return p.collects(node.Name) },
 		Latency: func(from, to netip.Addr) time.Duration {
 			return time.Duration(1+generator(p.Seed, from.String()+to.String()).Int64N(int64(ms(p.HopMs)/time.Microsecond))) * time.Microsecond
 		},

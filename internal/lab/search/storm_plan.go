@@ -69,7 +69,7 @@ func NewStormPlan(seed uint64, seats []int) Plan {
 	r := generator(seed, "plan")
 	p := Plan{
 		Seed: seed, Seats: oneOf(r, seats...), Pool: oneOf(r, 1, 2, 2), HopMs: oneOf(r, 1, 5, 25),
-		RoundS: oneOf(r, 0, 0, 15, 40), Storms: oneOf(r, 1, 4, 8), StormS: oneOf(r, 3, 8, 20),
+		RoundS: oneOf(r, 0, 0, 15, 40), Storms: oneOf(r, 1, 4, 8), StormS: oneOf(r, 3, 8, 20), VotesToAll: drawVotesToAll(seed),
 	}
 	if p.Storms == 1 {
 		p.StormS *= 5

@@ -22,10 +22,13 @@ import (
 //
 //	go test ./internal/node/consensus -run '^$' -bench Committee -benchtime 64x
 func BenchmarkCommittee(b *testing.B) {
-	for _, dead := range []int{0, 21} {
-		b.Run(fmt.Sprint(dead, "_dead"), func(b *testing.B) {
+	for _, variant := range []struct {
+		dead  int
+		toAll bool
+	}{{0, false}, {0, true}, {21, false}, {21, true}} {
+		b.Run(fmt.Sprint(variant.dead, "_dead_to_all_", variant.toAll), func(b *testing.B) {
 			c := newCluster(b, 64)
-			sent := c.startOverTLS(c.dealers[dead:])
+			sent := c.startOverTLS(c.dealers[variant.dead:], variant.toAll)
 			c.reach(8, time.Minute)
 			sent.Store(0)
 			cpu := cpuTime(b)
@@ -70,7 +73,7 @@ func (m mesh) Send(seat int, message []byte) {
 func (m mesh) Commit(b Decided, _ int) error { return m.keep(b) }
 
 // startOverTLS returns the count of the messages that the dealers send.
-func (c *cluster) startOverTLS(dealers []*dealer) *atomic.Int64 {
+func (c *cluster) startOverTLS(dealers []*dealer, votesToAll bool) *atomic.Int64 {
 	addrs, sent := make([]peer.Addr, len(c.dealers)), new(atomic.Int64)
 	var meshes []mesh
 	for _, d := range dealers {
@@ -94,7 +97,7 @@ func (c *cluster) startOverTLS(dealers []*dealer) *atomic.Int64 {
 		must(c.t, errors.Join(mark.Begin(c.chain.Epoch), signing.Create(disk.OS, dir, c.chain.Epoch, m.key.Public())))
 		m.startWith(func(cfg *Config) {
 			cfg.FS, cfg.Dir, cfg.Mirror, cfg.Interval = disk.OS, dir, mark, 200*time.Millisecond
-			cfg.App, cfg.Network = sizedApp{m, 20 << 10}, m
+			cfg.App, cfg.Network, cfg.VotesToAll = sizedApp{m, 20 << 10}, m, votesToAll
 		})
 		c.t.Cleanup(m.losePower)
 	}

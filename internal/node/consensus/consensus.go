@@ -36,6 +36,9 @@ type Config struct {
 	// Writing, if set, is called before each write of the record, and its result after that.
 	Writing func() (done func())
 
+	// VotesToAll is as in [ibft.Config].
+	VotesToAll bool
+
 	Interval time.Duration // the least time from a turn that makes a block to the next turn
 	Memory   *Memory       // may be nil
 	App      App
@@ -118,7 +121,7 @@ func Start(cfg Config) (*Engine, error) {
 	}
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
-		Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
+		VotesToAll: cfg.VotesToAll, Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
 		Random: random.New(), Needs: cfg.Memory.recall(cfg.Chain.Epoch), Serial: uint64(time.Now().UnixNano()),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))

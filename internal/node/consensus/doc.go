@@ -5,7 +5,7 @@
 //
 // # Fetching a block
 //
-// A block takes five messages for each seat. A block travels unasked only in its proposal. A dealer that lacks
+// A block travels unasked only in its proposal. A dealer that lacks
 // the block of a seal or of a lock asks two of its signers at a time, beginning with those that delivered soonest
 // before. For a lock, one of the two is instead a seat that has reported a lock which is late enough, and it is
 // asked for that lock's block. After a restart, no other seat need have one.
@@ -31,7 +31,7 @@
 //
 // # What a dealer keeps of messages
 //
-// A dealer keeps each seat's latest vote of each kind, and five of its messages of later heights. It checks
+// A dealer keeps each seat's latest vote of each kind, and seven of its messages of later heights. It checks
 // signatures a quorum at a time. A seat that sends a bad signature is ignored for 5 s.
 //
 // # Limits
@@ -42,6 +42,7 @@
 //     slower than the wait while f liars abstain and seal empty blocks, no honest block is made until half a lap has timed out.
 //
 //   - Liars that vote promptly can make bystanders of the slowest honest seats, and keep whole waits for themselves.
+//     With votes to all, the seats of a far site are often bystanders too.
 //
 //   - If no honest proposer's date is accepted by a majority, nothing is sealed. Beside f silent seats, the 11
 //     slowest honest clocks always pass.
@@ -49,7 +50,6 @@
 //   - A dealer whose proofs are all damaged while it is locked still names the lock, and so counts as faulty until
 //     the height ends, unless another dealer proves that lock.
 //
-//   - A double vote is seen only if both halves reach one dealer before it has decided that height. Votes go only
-//     to the proposer, and doubting prepares and reports leave no proof. Proofs are not passed on, and nothing acts
-//     on them but operators.
+//   - A double vote is seen only if both halves reach one dealer before it has decided that height. Doubting
+//     prepares and reports leave no proof. Proofs are not passed on, and nothing acts on them but operators.
 package consensus

@@ -239,7 +239,7 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 		return p, err
 	}
 	return p, config.Write(c.file(p, "config.toml"), config.Node{
-		Archive: archive,
+		Archive: archive, CollectVotes: o.Sites == 1, // within one site, votes to all cost more time than they save
 		Process: shared, ID: p.Key, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
 	})
 }

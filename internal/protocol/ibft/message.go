@@ -183,7 +183,7 @@ func (p *Proposal) vote(proposer int) *Votes {
 	return &Votes{Propose, p.Round, p.Block.ID(), only(proposer), []Signed{{p.Prepares.mark(), p.Signature}}}
 }
 
-// A Vote is its sender's own, for the round's proposer.
+// A Vote is its sender's own. A report goes to the round's proposer, and a prepare or a commit may go to all.
 type Vote struct {
 	Own Votes
 	// Lock holds the prepares of the lock that a report names, unless the dealer has lost them.

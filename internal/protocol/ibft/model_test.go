@@ -6,6 +6,7 @@ import (
 	"go/scanner"
 	"go/token"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -19,13 +20,13 @@ func TestTheModelIsInStepWithTheCode(t *testing.T) {
 		}
 		return text
 	}
-	source, sum := append(read("voting.go"), read("record.go")...), sha256.New()
+	source, sum := slices.Concat(read("voting.go"), read("ballots.go"), read("record.go")), sha256.New()
 	var s scanner.Scanner
 	s.Init(token.NewFileSet().AddFile("", -1, len(source)), source, nil, 0)
 	for _, kind, text := s.Scan(); kind != token.EOF; _, kind, text = s.Scan() {
 		fmt.Fprintln(sum, kind, text)
 	}
 	if want := fmt.Sprintf("digest: %.8x", sum.Sum(nil)); !strings.Contains(string(read("model/ibft.pml")), want) {
-		t.Errorf("the voting rules have changed: bring model/ibft.pml into line, run `make test-ibft-model`, and then write %q in it", want)
+		t.Errorf("the voting rules have changed: bring the models into line, run `make test-ibft-model`, and then write %q in model/ibft.pml", want)
 	}
 }

@@ -16,9 +16,13 @@ func (m *Machine) receive(from int, msg *Message) {
 	_, isStatus := msg.Payload.(*Status)
 	block, isBlock := msg.Payload.(*Block)
 	relayed, isRelayed := msg.Payload.(*Relayed)
+	vote, isVote := msg.Payload.(*Vote)
 	switch {
 	case isRelayed:
 		m.onRelayed(from, msg, relayed)
+	case msg.Height > m.h && isVote && vote.Own.Kind != Report:
+		// Every seat may send these, so a dealer that is a little behind would ask them all for the seal.
+		m.keepEarly(from, msg)
 	case msg.Height > m.h:
 		m.keepEarly(from, msg)
 		m.follow(from, msg.Height)
@@ -51,7 +55,9 @@ func (m *Machine) dispatch(from int, p Payload) {
 // Early messages are replayed in this order. A status comes last, or the dealer would ask for a proposal that it has.
 const (
 	earlyProposal = iota
-	earlyVote
+	earlyReport
+	earlyPrepare
+	earlyCommit
 	earlyPrepares
 	earlySeal
 	earlyStatus
@@ -65,7 +71,7 @@ func (m *Machine) keepEarly(from int, msg *Message) {
 	case *Proposal:
 		m.early[from][earlyProposal] = msg
 	case *Vote:
-		m.early[from][earlyVote] = msg
+		m.early[from][[kinds]int{Report: earlyReport, Prepare: earlyPrepare, Commit: earlyCommit}[p.Own.Kind]] = msg
 	case *Votes:
 		m.early[from][[kinds]int{Prepare: earlyPrepares, Commit: earlySeal}[p.Kind]] = msg
 	case *Status:

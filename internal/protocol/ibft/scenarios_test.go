@@ -55,6 +55,12 @@ func chaos(seed uint64) scenario {
 
 func TestChaosNeitherForksNorHalts(t *testing.T) {
 	t.Parallel()
+	for _, v := range []voting{collected, drawnAgain} {
+		t.Run(string(v), func(t *testing.T) { survivesChaos(t, v) })
+	}
+}
+
+func survivesChaos(t *testing.T, v voting) {
 	var (
 		runs    atomic.Uint64
 		workers sync.WaitGroup
@@ -65,7 +71,9 @@ func TestChaosNeitherForksNorHalts(t *testing.T) {
 		workers.Go(func() {
 			for run := runs.Add(1); run <= *seeds && !t.Failed(); run = runs.Add(1) {
 				seed := *firstSeed + run - 1
-				got := simulate(chaos(seed))
+				sc := chaos(seed)
+				sc.Voting = v
+				got := simulate(sc)
 				if got.Broken != "" || got.Halted || got.Longest > time.Minute {
 					t.Errorf("seed %d: %v", seed, got)
 				}
@@ -95,9 +103,18 @@ func TestASeedRepeatsExactly(t *testing.T) {
 // Every honest vote is needed, and every honest dealer loses power at once.
 func TestPowerFailsAroundEveryWrite(t *testing.T) {
 	t.Parallel()
+	for _, v := range []voting{collected, toAll} {
+		t.Run(string(v), func(t *testing.T) {
+			t.Parallel()
+			survivesPowerCuts(t, v)
+		})
+	}
+}
+
+func survivesPowerCuts(t *testing.T, v voting) {
 	for _, faulty := range []fault{mute, hide, half} {
 		for moment := 1; moment <= sized(80, 400); moment++ {
-			got := simulate(scenario{Seats: 4, Seed: *firstSeed, Faulty: faulty, Row: 1, Sync: 10 * ms, Jitter: true, PowerAt: moment, For: sized(2*second, 8*second)})
+			got := simulate(scenario{Seats: 4, Seed: *firstSeed, Faulty: faulty, Voting: v, Row: 1, Sync: 10 * ms, Jitter: true, PowerAt: moment, For: sized(2*second, 8*second)})
 			if got.Broken != "" || got.Halted || got.Longest > 10*second || got.Crashes != 3 {
 				t.Fatalf("%s, moment %d, %d crashes: %v", faulty, moment, got.Crashes, got)
 			}

@@ -54,6 +54,7 @@ func (m *Machine) onProposal(from int, p *Proposal) {
 
 func (m *Machine) accept(p *Proposal) {
 	m.proposal = p
+	m.fresh[Prepare], m.fresh[Commit] = true, true // votes may have come before their block
 	m.startClock(m.now)
 	switch {
 	case p.Prepares != nil || m.leads():
@@ -73,7 +74,7 @@ func (m *Machine) onQuorum(from int, v *Votes) {
 	case !m.isQuorum(v, v.Kind):
 		m.ignore(from)
 	case v.Kind == Prepare:
-		m.prepares = v
+		m.onPrepares(v)
 	case v.Kind == Commit:
 		m.onSeal(from, v)
 	}
@@ -88,8 +89,7 @@ func (m *Machine) vote() {
 	if m.r > 0 && m.durable.covers(m.h, m.r) && m.lock.Votes.mark() <= m.r {
 		m.sign(Report, seal.BlockID{}, m.lock.Votes.mark())
 	}
-	leads := m.leads()
-	if leads && !m.leading && m.mayPrepare() && m.running && m.due(m.start) {
+	if m.leads() && !m.leading && m.mayPrepare() && m.running && m.due(m.start) {
 		m.lead()
 	}
 	if m.proposal != nil {
@@ -98,7 +98,7 @@ func (m *Machine) vote() {
 			m.blocks[m.proposer(m.r)] = b
 			m.sign(Prepare, b.ID(), int(m.judged-Good))
 		}
-		if leads && m.prepares == nil {
+		if m.prepares == nil {
 			m.collectPrepares()
 		}
 		if m.prepares != nil && m.prepares.Block == b.ID() && m.lock.Votes.mark() <= m.r {
@@ -131,21 +131,46 @@ func (m *Machine) sign(kind Kind, block seal.BlockID, mark int) {
 		v.Lock = m.lock.Votes
 	}
 	m.cast[kind], m.lastVote = true, v
-	m.send(only(m.proposer(m.r)), v)
+	to := only(m.proposer(m.r))
+	if m.cfg.VotesToAll && kind != Report {
+		to = m.n.All()
+	}
+	m.send(to, v)
+	m.onVote(m.cfg.Seat, v)
+}
+
+// onPrepares takes a genuine quorum of this round's prepares. The proposer sends it on even if another seat has gathered it,
+// because the others may have no other way to it: liars can show their votes to the proposer alone.
+func (m *Machine) onPrepares(v *Votes) {
+	m.prepares = v
 	if m.leads() {
-		m.onVote(m.cfg.Seat, v)
+		m.send(m.n.All(), v)
 	}
 }
 
 // onSeal takes a genuine quorum of commits.
 func (m *Machine) onSeal(from int, v *Votes) {
 	m.endHeight(v.Round == m.r)
+	m.sendOnSeal(from, v)
 	m.sealed.Votes = v
 	if b := m.find(v.Block); b != nil {
 		m.store(b)
 	} else {
 		m.schedule.lackedAt = m.now
 		m.want(v, from)
+	}
+}
+
+// sendOnSeal has a seal reach every seat by way of its round's proposer. A dealer that has a seal votes no more, and the
+// others may need its prepare or its commit. So unless it has cast both, it sends the proposer the seal in their place.
+func (m *Machine) sendOnSeal(from int, v *Votes) {
+	proposer := m.proposer(v.Round)
+	hasVoted := v.Round == m.r && m.cast[Prepare] && m.cast[Commit]
+	switch {
+	case proposer == m.cfg.Seat:
+		m.send(m.n.All(), v)
+	case from != proposer && !hasVoted:
+		m.send(only(proposer), v)
 	}
 }
 

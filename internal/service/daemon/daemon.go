@@ -88,8 +88,8 @@ func RunNode(ctx context.Context, path string, o Options) error {
 			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set, Preflight: preflight,
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second, KeyMayDelete: c.ArchiveKeyMayDelete},
-			FullReplay: c.FullReplay,
-			Scrub:      scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
+			FullReplay: c.FullReplay, CollectVotes: c.CollectVotes,
+			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
 	})
 }

@@ -45,6 +45,11 @@ type Node struct {
 	ScrubMBPerSecond  uint16 `toml:"scrub_mb_per_second,omitempty" comment:"The most that the scrub reads from the disk. The default is 50, which checks 130 TB in 30 days. Optional."`
 	ScrubEverySeconds uint32 `toml:"scrub_every_seconds,omitempty" comment:"The time from the start of one pass of the scrub to the next. The default is a week. Optional."`
 
+	// CollectVotes has a dealer send its votes only to each round's proposer. Among 64 seats that cuts the CPU of ordering
+	// to about a third. It is off because each block then takes two more one-way delays. Set it on every node
+	// if all dealers share a machine or a building. See journal/votes-to-all.md.
+	CollectVotes bool `toml:"collect_votes,omitempty" comment:"Send votes only to each block's proposer, and not to every dealer. That saves CPU, and makes a block two network delays slower. Set it on all nodes or on none. Optional."`
+
 	// AllowUnerasableSecrets lets a node run where nothing can be erased. It gains only the use of such a file system.
 	// It is off because old shares then stay on the device, against P12. Set it for trials, or if the device is encrypted
 	// and will never leave your hands. See journal/unerasable-file-systems.md.

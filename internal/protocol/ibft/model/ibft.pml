@@ -1,12 +1,13 @@
 /* One height of package ibft at four seats, with the upgrade from the CometBFT engine. check.sh runs it.
  *
- * It follows voting.go and record.go as they were when they had this digest. TestTheModelIsInStepWithTheCode
- * fails when they change. Bring the model into line, run it, and then put the new digest here.
+ * It and gather.pml follow voting.go, ballots.go and record.go as they were when they had this digest.
+ * TestTheModelIsInStepWithTheCode fails when they change. Bring the models into line, run them, and put the new digest here.
  *
- *     digest: 10fea97f70fcae22
+ *     digest: f8ec3635e91705b0
  *
  * Three seats are honest. The fourth has signed everything, so two honest signatures make a quorum. It also plays
  * every proposer and the network: a dealer may enter the next round at any time, and be shown anything that exists.
+ * That covers votes that go to all: a dealer may gather any votes that exist into a quorum, with or without a lock of its own.
  *
  *     R        the number of rounds
  *     FRAIL    so many dealers write their two copies one at a time, lose power between any two steps, and
@@ -31,6 +32,8 @@
 #define DROPS_ROUND 9    /* the upgrade forgets the rounds since the lock */
 #define SAME_ROUND 10    /* the upgrade stays in the last round signed */
 #define NO_FENCE 11      /* the old build runs again, and finds no signature at this height */
+#define MIXED_PREPARES 12 /* a dealer gathers prepares of earlier rounds with those of its own */
+#define MIXED_COMMITS 13  /* a dealer gathers commits of different rounds into one seal */
 
 #define NIL 2 /* the blocks are 0 and 1 */
 
@@ -49,13 +52,18 @@ byte sealed;                      /* the set of blocks that have a seal, whoever
 #define ROUND (mem.upto - 1)
 #define QUORUM(s) ((s) == 3 || (s) >= 5)
 /* All quorums are one state. Where no dealer can sign a thing twice, so are all single signatures. */
-#if FRAIL == 0 && !defined(COMET)
+#if FRAIL == 0 && !defined(COMET) && BUG < MIXED_PREPARES
 #define SIGN(s) s = (s > 0 -> 7 : 1)
 #else
 #define SIGN(s) s = (QUORUM(s | ME) -> 7 : ME)
 #endif
 #define PREPARED(r, b) ((r) < R && QUORUM(prepares[3*((r)%R) + (b)]))
 #define REPORTED(r, m) QUORUM(reports[R*(r) + (m)%R])
+
+/* Machine.count, whose ballots must be of one round. A ballot may be of any round up to r. */
+#define UP_TO(votes, step, r, b) (votes[b] | ((r) > 0 -> votes[step + b] : 0) | ((r) > 1 -> votes[step*(2%R) + b] : 0) | ((r) > 2 -> votes[step*(3%R) + b] : 0))
+#define GATHERS_PREPARES(r, b) (BUG == MIXED_PREPARES -> QUORUM(UP_TO(prepares, 3, r, b)) : PREPARED(r, b))
+#define GATHERS_SEAL(r, b) (BUG == MIXED_COMMITS -> QUORUM(UP_TO(commits, 2, r, b)) : QUORUM(commits[2*(r) + b]))
 
 /* Machine.justified */
 #define CITES(r, k, b) (k < r && PREPARED(k, b) && REPORTED(r, (BUG == OLD_PREPARES -> r : k+1)))
@@ -64,7 +72,7 @@ byte sealed;                      /* the set of blocks that have a seal, whoever
 inline commit(x) {
 	assert(!precommittedNil);
 	SIGN(commits[2*ROUND + x]);
-	sealed = sealed | (QUORUM(commits[2*ROUND + x]) -> 1 << x : 0);
+	sealed = sealed | (GATHERS_SEAL(ROUND, x) -> 1 << x : 0);
 	committed = _pid < FRAIL;
 	assert(sealed != 3)
 }
@@ -99,7 +107,7 @@ inline changed() {
 /* The prepare and the lock of Machine.vote. cast also stands for Machine.spent. */
 #define PREPARE(b) d_step { !comet && !cast && durable.upto == mem.upto && JUSTIFIED(ROUND, b) -> \
 	SIGN(prepares[3*ROUND + b]); cast = 1 }
-#define LOCK(b) d_step { !comet && mem.mark < mem.upto && PREPARED(ROUND, b) -> mem.mark = mem.upto; mem.block = b; changed() }
+#define LOCK(b) d_step { !comet && mem.mark < mem.upto && GATHERS_PREPARES(ROUND, b) -> mem.mark = mem.upto; mem.block = b; changed() }
 
 /* Record.Join, signing.Open and New */
 inline restart() {
