@@ -28,7 +28,8 @@ func BenchmarkCommittee(b *testing.B) {
 	}{{0, false}, {0, true}, {21, false}, {21, true}} {
 		b.Run(fmt.Sprint(variant.dead, "_dead_to_all_", variant.toAll), func(b *testing.B) {
 			c := newCluster(b, 64)
-			sent := c.startOverTLS(c.dealers[variant.dead:], variant.toAll)
+			c.votesToAll = variant.toAll
+			sent := c.startOverTLS(c.dealers[variant.dead:])
 			c.reach(8, time.Minute)
 			sent.Store(0)
 			cpu := cpuTime(b)
@@ -73,7 +74,7 @@ func (m mesh) Send(seat int, message []byte) {
 func (m mesh) Commit(b Decided, _ int) error { return m.keep(b) }
 
 // startOverTLS returns the count of the messages that the dealers send.
-func (c *cluster) startOverTLS(dealers []*dealer, votesToAll bool) *atomic.Int64 {
+func (c *cluster) startOverTLS(dealers []*dealer) *atomic.Int64 {
 	addrs, sent := make([]peer.Addr, len(c.dealers)), new(atomic.Int64)
 	var meshes []mesh
 	for _, d := range dealers {
@@ -97,7 +98,7 @@ func (c *cluster) startOverTLS(dealers []*dealer, votesToAll bool) *atomic.Int64
 		must(c.t, errors.Join(mark.Begin(c.chain.Epoch), signing.Create(disk.OS, dir, c.chain.Epoch, m.key.Public())))
 		m.startWith(func(cfg *Config) {
 			cfg.FS, cfg.Dir, cfg.Mirror, cfg.Interval = disk.OS, dir, mark, 200*time.Millisecond
-			cfg.App, cfg.Network, cfg.VotesToAll = sizedApp{m, 20 << 10}, m, votesToAll
+			cfg.App, cfg.Network = sizedApp{m, 20 << 10}, m
 		})
 		c.t.Cleanup(m.losePower)
 	}

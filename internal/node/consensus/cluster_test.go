@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -27,6 +28,8 @@ type cluster struct {
 	t       testing.TB
 	chain   seal.Chain
 	dealers []*dealer
+
+	votesToAll bool
 
 	mu     sync.Mutex // also guards the dealers
 	goal   int        // there is work up to this height
@@ -81,6 +84,17 @@ func newCluster(t testing.TB, seats int) *cluster {
 	return c
 }
 
+// eitherWay runs a test in simulated time, once with collected votes and once with votes to all.
+func eitherWay(t *testing.T, seats int, test func(*testing.T, *cluster)) {
+	for _, toAll := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, seats)
+			c.votesToAll = toAll
+			test(t, c)
+		})
+	}
+}
+
 func (c *cluster) locked(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -101,7 +115,7 @@ func (d *dealer) config() Config {
 	must(d.t, mark.Begin(d.chain.Epoch))
 	cfg := Config{
 		Chain: d.chain, First: 1, Seat: d.seat, Key: d.key, Dir: d.dir, FS: fsys, Mirror: mark,
-		Interval: 60 * time.Millisecond, App: d, Network: d,
+		Interval: 60 * time.Millisecond, App: d, Network: d, VotesToAll: d.votesToAll,
 	}
 	d.locked(func() {
 		if d.height > 0 {

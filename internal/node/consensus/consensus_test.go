@@ -39,8 +39,7 @@ func TestABlockTakesThreeSyncsAndFiveMessagesADealer(t *testing.T) {
 }
 
 func TestACommitLeavesOnlyOnceAllThatRestsOnItIsDurable(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+	eitherWay(t, 4, func(t *testing.T, c *cluster) {
 		var commits atomic.Int64
 		c.passes = func(from, _ int, message []byte) bool {
 			height, d := commitIn(message), c.dealers[from]
@@ -92,8 +91,8 @@ func TestAStartDoesNotTellOfAnOldLockAgain(t *testing.T) {
 // One seat is dead, so each block needs all three of the others. Their disks fail at the same write, and then their power.
 func TestPowerFailsAtEveryWriteOfEveryDealer(t *testing.T) {
 	for writes := range int64(48) {
-		bubble.Test(t, func(t *testing.T) {
-			c, cut := newCluster(t, 4), errors.New("no power")
+		eitherWay(t, 4, func(t *testing.T, c *cluster) {
+			cut := errors.New("no power")
 			live := c.dealers[:3]
 			start(live...)
 			c.reach(1, 5*time.Second)
@@ -145,8 +144,7 @@ func TestSyncsOfThreeSecondsStillSeal(t *testing.T) {
 }
 
 func TestADealerThatLostItsRecordCatchesUpAbstainsAndVotesAgain(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 4)
+	eitherWay(t, 4, func(t *testing.T, c *cluster) {
 		start(c.dealers...)
 		c.reach(2, 5*time.Second)
 		d := c.dealers[0]
