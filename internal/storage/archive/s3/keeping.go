@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
 
 	"tidewater.example/sealed/internal/storage/archive"
 )
@@ -69,54 +67,6 @@ func (b *Bucket) noteRead(c archive.Copy, info *minio.ObjectInfo) {
 		b.bare.Store(true)
 	}
 }
-
-func (b *Bucket) checkLifecycle(ctx context.Context) error {
-	var rules *lifecycle.Configuration
-	err := b.retrying(ctx, func() (err error) {
-		rules, err = b.client.GetBucketLifecycle(ctx, b.bucket)
-		return err
-	})
-	switch answer := minio.ToErrorResponse(err); {
-	case answer.Code == "NoSuchLifecycleConfiguration" || isUnsupported(answer):
-		return nil
-	case answer.Code == minio.AccessDenied:
-		if err := b.Check(ctx); err != nil { // a key that is refused everything has yet to get its rights
-			return err
-		}
-		return fmt.Errorf("the nodes' key may not read the bucket's lifecycle rules, which could delete its files; "+
-			"allow it s3:GetLifecycleConfiguration, as the policy of docs/archive.md does: %w", archive.ErrUnsafe)
-	case err != nil:
-		return err
-	}
-	for _, rule := range rules.Rules {
-		if harm := harmOf(rule, b.prefix); harm != "" {
-			return fmt.Errorf("the bucket's lifecycle rule %q %s; remove it, or keep it off this prefix: %w", rule.ID, harm, archive.ErrUnsafe)
-		}
-	}
-	return nil
-}
-
-// harmOf says what a rule may do to the files under a prefix, or nothing if it leaves them readable. A filter by tag or
-// size excuses no rule, since a node cannot know which files it will match. A rule for noncurrent versions
-// counts too, because any node can make the true copy noncurrent by putting another.
-func harmOf(rule lifecycle.Rule, prefix string) string {
-	covered := rule.Prefix + rule.RuleFilter.Prefix + rule.RuleFilter.And.Prefix // a rule has one of them at most
-	overlaps := strings.HasPrefix(prefix, covered) || strings.HasPrefix(covered, prefix)
-	expires := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull()
-	expiresOlder := rule.NoncurrentVersionExpiration.NoncurrentDays > 0 || rule.NoncurrentVersionExpiration.NewerNoncurrentVersions > 0
-	expiresAll := rule.AllVersionsExpiration.Days > 0 || rule.DelMarkerExpiration.Days > 0
-	switch {
-	case rule.Status == "Disabled" || !overlaps:
-		return ""
-	case expires || expiresOlder || expiresAll:
-		return "expires its files"
-	case isFrozen(rule.Transition.StorageClass) || isFrozen(rule.NoncurrentVersionTransition.StorageClass):
-		return "moves its files to a class that must be restored before it is read"
-	}
-	return ""
-}
-
-func isFrozen(class string) bool { return class == "GLACIER" || class == "DEEP_ARCHIVE" }
 
 // checkExpiring asks again about a copy that had a date of deletion, so the verdict ends with the rule.
 func (b *Bucket) checkExpiring(ctx context.Context) error {

@@ -105,6 +105,27 @@ func TestALifecycleRuleThatCouldReachTheFilesIsUnsafe(t *testing.T) {
 	wantUnsafe(t, b, true, "with no right to read the rules")
 }
 
+func TestEveryTransitionOfALifecycleRuleCounts(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"Transition", "NoncurrentVersionTransition"} {
+		for classes, unsafe := range map[string]bool{
+			"GLACIER STANDARD_IA": true, "STANDARD_IA DEEP_ARCHIVE GLACIER_IR": true, "STANDARD_IA GLACIER": true, "STANDARD_IA GLACIER_IR": false,
+		} {
+			rules := "<Rule><Status>Disabled</Status></Rule><Rule><Status>Enabled</Status>"
+			for class := range strings.FieldsSeq(classes) {
+				rules += fmt.Sprintf("<%s><StorageClass>%s</StorageClass></%[1]s>", kind, class)
+			}
+			b := mock(t, func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Query().Has("lifecycle") {
+					fmt.Fprintf(w, "<LifecycleConfiguration>%s</Rule></LifecycleConfiguration>", rules)
+				}
+				return r.URL.Query().Has("lifecycle")
+			})
+			wantUnsafe(t, b, unsafe, "under "+rules)
+		}
+	}
+}
+
 func TestAFileWithADateOfDeletionIsUnsafeUntilItHasNone(t *testing.T) {
 	t.Parallel()
 	var mended atomic.Bool
