@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // clockSlack is how far this machine's clock may be from the ledger's time, and still stand for it.
@@ -21,10 +22,7 @@ func (m *Member) Now(ctx context.Context) (time.Time, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	tip, err := m.freshTip(ctx)
-	if err == nil && time.Since(blockTime(tip)) > clockSlack {
-		tip, err = m.datedTip(ctx, blockTime(tip).Add(time.Millisecond))
-	}
+	tip, err := m.timelyTip(ctx)
 	switch {
 	case errors.Is(err, code.Unauthenticated):
 		return time.Time{}, code.Unauthenticated.Errorf("no gateway takes this machine's time; check its clock (%v)", err)
@@ -33,6 +31,17 @@ func (m *Member) Now(ctx context.Context) (time.Time, error) {
 	}
 	m.ledger.noteLedgerTime(blockTime(tip), time.Now())
 	return blockTime(tip), nil
+}
+
+// timelyTip returns a tip that is not behind this machine's clock, or else one that was proposed during the call.
+// The block after the present tip will not do, since an outage may have come between its date and its seal.
+func (m *Member) timelyTip(ctx context.Context) (*ledger.Header, error) {
+	first, err := m.freshTip(ctx)
+	tip := first
+	for err == nil && time.Since(blockTime(tip)) > clockSlack && tip.Height < first.Height+2 {
+		tip, err = m.datedTip(ctx, blockTime(tip).Add(time.Millisecond))
+	}
+	return tip, err
 }
 
 // Clock returns this machine's time, and whether it has been corrected because a block has shown it to be wrong.

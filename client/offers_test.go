@@ -102,7 +102,7 @@ func TestAnOfferCountsFromTheLedgersTime(t *testing.T) {
 		seal()
 		var tips atomic.Int32
 		g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
-			if procedure == api.GatewayServiceTipProcedure && tips.Add(1) == 3 { // which asks for a block
+			if procedure == api.GatewayServiceTipProcedure && tips.Add(1)%3 == 0 { // which asks for a block
 				time.Sleep(2 * time.Millisecond)
 				seal()
 			}
@@ -162,5 +162,31 @@ func TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate(t *testing.T) {
 	status := g.serveAgent(lost)("POST /v1/offers", `"k"`, request, &again)
 	if open := time.Until(first.Expires); status != 200 || again.Deal != first.Deal || g.trades() != 1 || (open-deal.DefaultValidity).Abs() > ample {
 		t.Errorf("after a lost disk and a new key the repeat gets %d, the ledger has %d trades, and the offer is open for %v", status, g.trades(), open)
+	}
+}
+
+// A block was proposed just before an outage of an hour, and is sealed as the ledger comes back.
+func TestABlockFromBeforeAnOutageDoesNotSetTheClock(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	g.HandoverAgo(time.Hour + time.Second)
+	var tips atomic.Int32
+	g.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+		if procedure != api.GatewayServiceTipProcedure {
+			return nil
+		}
+		switch tips.Add(1) { // every third asks for a block
+		case 3:
+			g.HandoverAgo(time.Hour)
+		case 6:
+			g.Handover()
+		}
+		return nil
+	}})
+	m := g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).Via("bad")
+	now, err := m.Now(t.Context())
+	g.must(err)
+	if clock, _ := m.Clock(); time.Since(now) > 30*time.Minute || time.Since(clock) > 30*time.Minute {
+		t.Errorf("the ledger's time is taken to be %v ago, and new keys are dated %v ago", time.Since(now), time.Since(clock))
 	}
 }
