@@ -14,8 +14,8 @@
 // the older one, synced, and written to that slot's witness. A start takes the later value of each field from the
 // file and the watermark, and writes both anew before it signs. So neither an older copy of one nor a crash between
 // the two writes makes it sign twice. If either is lost, nothing shows that the other is not old, and the record
-// counts as lost. The abstention that follows ends if the lost watermark is put back, or a file that is as late as the
-// watermark's copy. If the ledger is behind the record, the dealer signs nothing until it has caught up.
+// counts as lost. The abstention that follows ends if the lost copy is put back, and shows just what the
+// other does. If the ledger is behind the record, the dealer signs nothing until it has caught up.
 //
 //   - Flipped bits, or any one page gone. What happened: Decay. Outcome: Another copy has the record.
 //   - Read errors, but an intact copy in each slot. What happened: Bad sectors. Outcome: That copy has the record.

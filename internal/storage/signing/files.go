@@ -44,7 +44,7 @@ func (f files) read() (summary, error) {
 	case oldErr != nil || old.key != own.key:
 		return summary{}, fmt.Errorf("%s is damaged or another dealer's: %w", f.path(cometRecordName), disk.ErrCorrupt)
 	}
-	return summary{own.key, own.Join(old.Record)}, nil
+	return summary{key: own.key, Record: own.Join(old.Record)}, nil
 }
 
 // replace durably puts a new file in place of the record, and touches no sector of the old one.

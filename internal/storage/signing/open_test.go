@@ -116,10 +116,29 @@ func TestOnlyARecordAsLateAsTheMirrorEndsTheAbstention(t *testing.T) {
 	}
 }
 
+// An operator rebuilds a machine from a backup of one folder, sees it abstain, and then restores a backup of the other, twice.
+func TestBackupsOfTwoMomentsEndNoAbstention(t *testing.T) {
+	for _, path := range []string{recordPath, markPath} {
+		for first := range len(history) {
+			for second := range len(history) {
+				mem, backup := saved(t, history[:first]), content(t, saved(t, history[:second]), path)
+				must(t, mem.Remove(path))
+				read(t, mem)
+				for range 2 {
+					put(t, mem, path, backup)
+					if r := read(t, mem); (r.Forgotten == next+1) != (first != second) {
+						t.Errorf("with %s of %d saves, and the other copy of %d: %s", path, second, first, describe(r))
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestAnAbstentionOfLongAgoDoesNotMakeTheNextFinal(t *testing.T) {
 	for forgotten, provisional := range map[uint64]bool{0: true, 8: true, 9: false, 11: false} {
-		a := abstentionOf(ibft.Record{}, true, mirrorCopy{Record: ibft.Record{Forgotten: forgotten}}, 10)
-		if a.through() != 11 || a.provisional() != provisional {
+		a := abstentionOf(recordCopy{lost: true}, recordCopy{Record: ibft.Record{Forgotten: forgotten}}, 10)
+		if a.through() != 11 || a.provisionalInMirror() != provisional {
 			t.Errorf("after one through height %d: %+v", forgotten, a)
 		}
 	}

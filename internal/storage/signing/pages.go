@@ -21,6 +21,7 @@ import (
 type summary struct {
 	key sign.PublicKey // so that another dealer's file is not taken for this one's
 	ibft.Record
+	provisional bool // as in a recordCopy; each place marks that in its own way, after the encoding
 }
 
 const summaryVersion = 4
@@ -87,6 +88,19 @@ func (f files) fill(data []byte, size int) []byte {
 	return slices.Repeat(sector, size/sectorSize)
 }
 
+// fillProvisional is fill for a summary whose abstention is provisional. The mark is a second checksum after
+// the summary, so that damage cannot make it. Earlier builds overlook it, and take the abstention for final.
+func (f files) fillProvisional(data []byte, size int) []byte {
+	content := f.fill(data, size)
+	for sector := range slices.Chunk(content, sectorSize) {
+		binary.BigEndian.PutUint32(sector[4+len(data):], f.provisionalSum(data))
+	}
+	return content
+}
+
+// provisionalSum is never 0, which is what follows any other summary.
+func (f files) provisionalSum(data []byte) uint32 { return ^f.checksum(data) | 1 }
+
 func (f files) write(file disk.File, slot int, data []byte) error {
 	if _, err := file.WriteAt(f.fill(data, slotSize), int64(slotAt(slot))); err != nil {
 		return err
@@ -104,6 +118,7 @@ func (f files) intact(pages []byte) (copies []summary) {
 		var s summary
 		data := sector[4:][:summarySizes[sector[4]]]
 		if binary.BigEndian.Uint32(sector) == f.checksum(data) && wire.Unmarshal(data, &s) == nil {
+			s.provisional = binary.BigEndian.Uint32(sector[4+len(data):]) == f.provisionalSum(data)
 			copies = append(copies, s)
 		}
 	}
@@ -118,6 +133,7 @@ func (f files) readSummary(path string) (latest summary, err error) {
 		return summary{}, failure
 	}
 	slots := 0
+	latest.provisional = true // until one copy is not
 	for slot := range 2 {
 		own, witnessed := f.intact(content[slotAt(slot):][:slotSize]), f.intact(content[witnessAt(slot):][:pageSize])
 		switch {
@@ -129,7 +145,7 @@ func (f files) readSummary(path string) (latest summary, err error) {
 			return summary{}, fmt.Errorf("a slot and its witness are damaged: %w", disk.ErrCorrupt)
 		}
 		for _, s := range append(own, witnessed...) {
-			latest = summary{s.key, latest.Join(s.Record)}
+			latest = summary{s.key, latest.Join(s.Record), latest.provisional && s.provisional}
 		}
 	}
 	// A torn write explains one slot only, and the other's witness may not have been synced.

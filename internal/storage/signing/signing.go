@@ -74,7 +74,7 @@ func (s *Store) load(next uint64) (abstention, error) {
 		return abstention{}, lost
 	}
 	mirrored := s.readMirror()
-	forgotten := abstentionOf(own.Record, lost != nil, mirrored, next)
+	forgotten := abstentionOf(recordCopy{Record: own.Record, lost: lost != nil, provisional: own.provisional}, mirrored, next)
 	if mirrored.lost {
 		lost = errors.Join(lost, errors.New("its copy beside the node's key is gone"))
 	}
@@ -98,10 +98,10 @@ func (s *Store) load(next uint64) (abstention, error) {
 // builds take such a copy for lost, and so abstain too.
 const provisionalMark = 1
 
-func (s *Store) readMirror() mirrorCopy {
+func (s *Store) readMirror() recordCopy {
 	data, known := s.cfg.Mirror.Record(s.files.epoch)
 	if len(data) == 0 {
-		return mirrorCopy{lost: !known}
+		return recordCopy{lost: !known}
 	}
 	size := summarySizes[summaryVersion]
 	provisional := len(data) == size+1 && data[0] == summaryVersion && data[size] == provisionalMark
@@ -110,20 +110,22 @@ func (s *Store) readMirror() mirrorCopy {
 	}
 	var mirrored summary
 	if wire.Unmarshal(data, &mirrored) != nil || mirrored.key != s.cfg.Key {
-		return mirrorCopy{lost: true}
+		return recordCopy{lost: true}
 	}
-	return mirrorCopy{Record: mirrored.Record, provisional: provisional}
+	return recordCopy{Record: mirrored.Record, provisional: provisional}
 }
 
 // rewrite makes the record durable in both places, and only then removes the files of the CometBFT engine. A sync
 // of the old file would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
 func (s *Store) rewrite(forgotten abstention) error {
-	inFile, inMirror := s.record, s.summary(s.record)
-	inFile.Forgotten = forgotten.file
-	if forgotten.provisional() {
+	inMirror, fill := s.summary(s.record), s.files.fill
+	if forgotten.provisionalInMirror() {
 		inMirror = append(inMirror, provisionalMark)
 	}
-	content := s.files.fill(s.summary(inFile), proofsAt)
+	if forgotten.provisionalInFile() {
+		fill = s.files.fillProvisional
+	}
+	content := fill(s.summary(s.record), proofsAt)
 	if s.record.Lock.Block != nil {
 		proof := encodeProof(s.record.Lock)
 		if err := s.setSpare(proof); err != nil {
@@ -143,7 +145,9 @@ func (s *Store) rewrite(forgotten abstention) error {
 	return err
 }
 
-func (s *Store) summary(r ibft.Record) []byte { return wire.Marshal(&summary{s.cfg.Key, r}) }
+func (s *Store) summary(r ibft.Record) []byte {
+	return wire.Marshal(&summary{key: s.cfg.Key, Record: r})
+}
 
 func (s *Store) setSpare(proof []byte) error {
 	slot := s.freeSpare
