@@ -22,7 +22,10 @@ Neither helps if both backups are of one moment, which is [bug 97](bugs/97-whole
 
 The mark is one byte after the summary. A new field would have changed every record. With the byte, d4cfc1f8 reads all others as before, and takes a marked one for lost, which is safe.
 
-**What still waits.** The two copies are written at once. If a crash lets only the watermark's write land, the true file is one write behind, and looks like a backup.
+That option was later narrowed ([926](bugs/926-two-backups-ended-an-abstention.md)). A copy that returns must now show just what the other does, and the file keeps a provisional abstention for a lost watermark in the same way.
+We considered also accepting a file that is one write ahead. But a record may skip rounds and heights, so "one write" cannot be told from the two records.
+
+**What still waits.** The two copies are written at once. If a crash lets only one write land, the true copies differ, and one looks like a backup.
 That dealer abstains for two blocks, as it always did. It takes a crash inside that write and then a start without the volume, on enough dealers that their votes are needed.
 
 ## The watermark
@@ -32,6 +35,20 @@ So the node reads the new file, and compares. It writes over one that is older i
 
 We considered merging the two in memory. But the node has by then decided much from the mark that it began with: whether it may answer, what it owes, and whether its key is lost.
 Its lock is on a file beneath the mount, too. A new start decides all that again with code that is already tested.
+
+## A stand-in for the watermark
+
+The rule at the top speaks of one start. It missed that a node may also vote during that start, which leaves the absent file behind. For the data folder that is harmless, since it may always be old.
+For the watermark it forked the order ([925](bugs/925-late-mounts-forked-the-order.md)), on d4cfc1f8 too.
+
+| Option | Result |
+|---|---|
+| Give the two copies a shared random name, and abstain if the names differ | On paper. In the fork, the last start has the very two copies that the first one left, so their names agree. |
+| Abstain at every start in a bare mount point | On paper. It ends this fork. But a node with an old watermark and no data would still tell too low a height, and that sets how long it abstains. |
+| Never vote while either volume is known to be away | On paper. It misses a mistyped path and a bind mount, and a dealer whose data disk has died would wait for its operator. |
+| **Never vote on a watermark that was begun without a key beside it** | Chosen. The true watermark then has every vote, and no note of mounts is needed. The script that forked gave one receipt for the position in both orders, and saving resumed once the volumes were back. |
+
+A folder with neither key nor watermark already needs its operator, because the node is locked out. So the price is only that it does not vote meanwhile.
 
 ## The share in a wrong folder
 

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/keyring"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
 )
 
@@ -77,6 +78,41 @@ func TestAStartOnTheWrongFolderCostsOnlyTimeAndLeavesNoShare(t *testing.T) {
 	for _, r := range strays {
 		r.loses("share in the wrong folder", func() bool { return hasShare(r) })
 	}
+}
+
+// A vote that only a stand-in for the watermark has recorded would be forgotten by the next start without the data's volume.
+func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
+	c := newCluster(t, 4, 4).up().quiet()
+	p := c.Nodes()[0]
+	c.stop(p)
+	standIn := filepath.Join(t.TempDir(), "key")
+	signed := func() uint64 { return signing.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) }
+	before := signed()
+	for range 2 { // the second start finds the watermark that the first began
+		stop := c.runAlone(p, func(settings *node.Config) { settings.KeyFile = standIn })
+		var caughtUpAt uint64
+		c.until(p, "caught up", func(s *remote.StatusReply) bool {
+			caughtUpAt = s.Height
+			return s.CaughtUp
+		})
+		for range 4 { // which outlasts an abstention
+			c.save(1)
+		}
+		c.until(p, "followed", func(s *remote.StatusReply) bool {
+			if s.Voting || !s.Behind {
+				t.Fatalf("at height %d it votes: %v; and its height counts: %v", s.Height, s.Voting, !s.Behind)
+			}
+			return s.Height >= caughtUpAt+4
+		})
+		ok(t, stop())
+	}
+	if signed() != before {
+		t.Errorf("it has signed at height %d, and its true watermark knows only of %d", signed(), before)
+	}
+
+	c.stop(c.Nodes()[1])
+	c.start(p)
+	c.save(1) // which needs its vote at once
 }
 
 // The node loses power just after its epoch has closed, and its next start gets no further than a certain file.

@@ -107,6 +107,7 @@ type follower struct {
 	*replica
 	sources  *sources
 	rotation *rotation
+	keyless  func() bool // the keeper's Keyless
 
 	extending sync.Mutex // held while the tip moves, and by those who need it still
 	queue     blockQueue

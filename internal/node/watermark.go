@@ -30,6 +30,9 @@ func (n *node) openWatermark() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.mark.WatchVolume(n.keeper.KeysAreAway); err != nil {
+		return err
+	}
 	n.before = n.mark.Mark()
 	if n.before.Height > v.Tip.Height {
 		n.Log.Warn("the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up",
@@ -40,11 +43,24 @@ func (n *node) openWatermark() (err error) {
 	case signing.HasConsent(n.FS, n.engineDir(), v.Tip.Height+1):
 		n.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
 		err = n.mark.Confirm(v.Committee.Epoch)
+	case n.keeper.Keyless():
+		n.Log.Error("the key's folder has neither the key nor its watermark, so this node does not vote; "+
+			"mount that volume or correct the config, and restart, or reset the key if both are lost", "key", n.KeyFile)
 	default:
 		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
 			"file", n.KeyFile+watermark.Suffix)
 	}
 	return errors.Join(err, n.backfill.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
+}
+
+// confirmWatermark ends the doubt after a lost watermark, for a node that has caught up. One that has no key waits for
+// that. Its true watermark may return, and a vote that this one alone had recorded could then be cast again.
+func (fo *follower) confirmWatermark(v *view) error {
+	if !fo.mark.Mark().Unsure || fo.keyless() {
+		return nil
+	}
+	defer fo.changed.raise()
+	return fo.mark.Confirm(v.Committee.Epoch)
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.

@@ -10,6 +10,8 @@
 
 **Fix.** A node reads the lifecycle rules, heeds a date of deletion on any file that it reads, and makes a trial put after it has read a file with no version. See [archives-that-will-last](../archives-that-will-last.md).
 
-**Tests.** `TestALifecycleRuleThatCouldReachTheFilesIsUnsafe`, `TestAFileWithADateOfDeletionIsUnsafeUntilItHasNone`, `TestFilesWithoutVersionsAreUnsafeUntilPutsGetOne`, `TestNothingIsDroppedIntoABucketWhoseRulesWouldEmptyIt`.
+The first fix missed a rule that lists `GLACIER` before a class that can be read, since the S3 client keeps only the last transition. The node now reads those from the answer itself.
 
-**What is left.** A store that hides its rules and dates no file passes. So does a rule with several transitions whose last is to a class that can be read, since the S3 client keeps only the last. That destroys nothing, and shows as `SealedArchiveUnreadable`. The behaviour of AWS and MinIO was mocked from their documents, and not run.
+**Tests.** `TestEveryTransitionOfALifecycleRuleCounts`, `TestALifecycleRuleThatCouldReachTheFilesIsUnsafe`, `TestAFileWithADateOfDeletionIsUnsafeUntilItHasNone`, `TestFilesWithoutVersionsAreUnsafeUntilPutsGetOne`, `TestNothingIsDroppedIntoABucketWhoseRulesWouldEmptyIt`.
+
+**What is left.** A store that hides its rules and dates no file passes. The behaviour of AWS and MinIO was mocked from their documents, and not run.

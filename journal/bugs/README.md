@@ -47,6 +47,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [507](507-an-urge-that-cannot-be-sealed.md) | An urge that could not be sealed spoilt every proposal | fixed |
 | [600](600-slow-clocks-backdated-receipts.md) | A slow clock backdated receipts beside a dead dealer, or after a blackout | a limit |
 | [800](800-a-record-that-was-put-back-still-abstained.md) | A signing record that was put back did not end the abstention | fixed |
+| [925](925-late-mounts-forked-the-order.md) | Volumes that were mounted late forked the order | fixed |
+| [926](926-two-backups-ended-an-abstention.md) | A second backup ended the abstention that the first had begun | fixed |
 
 ## Batches, shares and reads at the dealers
 
@@ -486,6 +488,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [858](858-a-running-agent-left-the-commands-orders.md) | A running agent did not finish what the command had left | fixed |
 | [859](859-a-written-off-void-could-not-be-made-again.md) | A void that was written off could never be made again | fixed |
 | [861](861-delete-succeeded-for-a-key-that-had-a-trade.md) | `DELETE` succeeded for a key whose trade binds | fixed |
+| [927](927-a-block-from-before-an-outage-set-the-clock.md) | A block from before an outage set a member's clock back | fixed |
 
 ## Settlement and the office
 

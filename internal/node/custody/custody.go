@@ -126,6 +126,7 @@ type Keeper struct {
 	fanOut       fanOut
 
 	lockedOut  atomic.Bool
+	keyless    atomic.Bool // see Keyless
 	volumeAway atomic.Bool
 	keyRoom    atomic.Uint64
 	whispers   chan whisper                  // has room for every seat's
@@ -161,6 +162,7 @@ func open(c Config, s *ledger.State) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.keyless.Store(key.Key == nil && key.Pending == nil)
 	if err := k.eraseSpentReset(key); err != nil {
 		return nil, err
 	}
@@ -341,6 +343,7 @@ func (k *Keeper) step(host Host, s *ledger.State, in handover.Input) error {
 	}
 	if tookReset {
 		k.adoptKeyFolder()
+		k.keyless.Store(false)
 	}
 	var out handover.Output
 	k.inMemory(func() { out = k.participant.Step(s.Handover, in) })
@@ -433,7 +436,7 @@ func (k *Keeper) saveKeyFile(content []byte) error {
 	}
 	clear(k.keyFile)
 	k.keyFile = content
-	if k.unsaved = k.keysAreAway(); k.unsaved {
+	if k.unsaved = k.KeysAreAway(); k.unsaved {
 		return nil // mend writes it once the volume is back
 	}
 	return keyring.SaveKeyFile(k.KeyFS, k.Key, content)
@@ -447,7 +450,7 @@ func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.
 func (k *Keeper) mend() error {
 	k.inspectVolumes()
 	mended, err := k.ring.Mend()
-	if err == nil && !k.keysAreAway() && !k.keyFileIsWhole() {
+	if err == nil && !k.KeysAreAway() && !k.keyFileIsWhole() {
 		k.unsaved = false
 		mended, err = append(mended, k.Key), keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile)
 	}

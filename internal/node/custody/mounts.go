@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
@@ -20,11 +21,18 @@ const MountsName = "mounts"
 // volumes says where a node's two folders should be mounted. Its arrays are in the order of [keyring.Place.Sides].
 type volumes struct {
 	folders [2]string
-	mounts  [2]string // "" for the root's volume
 	paths   [2]string // of the notes
+
+	mu     sync.Mutex // held to change a mount, and to read one outside the Keeper's own goroutine
+	mounts [2]string  // "" for the root's volume
 }
 
-func (v *volumes) away(side int) bool { return unmounted(v.mounts[side]) }
+func (v *volumes) away(side int) bool {
+	v.mu.Lock()
+	mount := v.mounts[side]
+	v.mu.Unlock()
+	return unmounted(mount)
+}
 
 // readNote returns "" for a note that is lost, which is then begun again.
 func (v *volumes) readNote(side int) string {
@@ -72,12 +80,19 @@ func (k *Keeper) adoptKeyFolder() {
 	}
 	k.Log.Warn("the reset lay in a folder whose volume is gone, so this node now keeps its key and secrets there; "+
 		"before you mount anything over that folder, stop the node and move them", "folder", v.folders[side])
-	v.mounts[side] = mountOf(v.folders[side])
+	mount := mountOf(v.folders[side])
+	v.mu.Lock()
+	v.mounts[side] = mount
+	v.mu.Unlock()
 	v.writeNotes()
 }
 
-// keysAreAway reports whether the key's folder is a bare mount point. An operator who puts a key there means it to be used.
-func (k *Keeper) keysAreAway() bool {
+// Keyless reports whether the node found no key at its start, and has taken up no reset since.
+// The folder in which it looked may then not be its own.
+func (k *Keeper) Keyless() bool { return k.keyless.Load() }
+
+// KeysAreAway reports whether the key's folder is a bare mount point. An operator who puts a key there means it to be used.
+func (k *Keeper) KeysAreAway() bool {
 	if k.ring.Away == nil || !k.ring.Away(keyring.KeySide) {
 		return false
 	}

@@ -13,6 +13,19 @@ import (
 var ErrReturned = errors.New("a watermark has appeared that this run did not start from, as when a volume is mounted late; " +
 	"it is left as it is, so start the node again")
 
+// WatchVolume gives the file a way to tell that its folder is a bare mount point. A mark that was opened there becomes
+// unsure, since the true one lies on the volume. If the volume goes later, the mark is not written anew beneath it.
+func (f *File) WatchVolume(away func() bool) error {
+	return f.change(func(m *Mark) durability {
+		f.away = away
+		if !away() {
+			return unchanged
+		}
+		m.Unsure, m.recorded = true, false
+		return synced
+	})
+}
+
 // supersedes reports whether nothing is lost if m is written over found.
 func (m *Mark) supersedes(found *Mark) bool {
 	foundIsFurther := found.Height > m.Height || found.Decrees > m.Decrees || found.Epochs > m.Epochs || found.Signed > m.Signed
@@ -39,6 +52,8 @@ func (f *File) replaceIfDisplaced(m *Mark) error {
 	}
 	found, err := read(f.fs, f.path)
 	switch {
+	case errors.Is(err, fs.ErrNotExist) && f.away != nil && f.away():
+		return nil // the open file is the one that comes back with the volume, so it must stay the current one
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrCorrupt):
 	case err != nil:
 		return fmt.Errorf("reading the file that has replaced %s: %w", f.path, err)

@@ -122,3 +122,27 @@ func TestAWatermarkThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 		t.Errorf("mending says %v, or has changed the file", err)
 	}
 }
+
+// An earlier build may have left a watermark there that it had confirmed.
+func TestAWatermarkInABareMountPointIsUnsure(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		f := folder{t, t.TempDir()}.open(disk.OS, Mark{})
+		must(t, errors.Join(f.SetRecord(3, 7, []byte("record")), f.WatchVolume(func() bool { return away })))
+		if _, known := f.Record(3); f.Mark().Unsure != away || known == away {
+			t.Errorf("with the volume away: %v, it is unsure: %v, and knows its record: %v", away, f.Mark().Unsure, known)
+		}
+	}
+}
+
+func TestAVolumeThatLeavesARunningNodeReturnsWithEveryVote(t *testing.T) {
+	d, away := folder{t, t.TempDir()}, false
+	f := d.open(disk.OS, Mark{})
+	must(t, f.WatchVolume(func() bool { return away }))
+	volume := folder{t, filepath.Join(t.TempDir(), "detached")}
+	must(t, errors.Join(os.Rename(d.dir, volume.dir), os.Mkdir(d.dir, 0o700)))
+	away = true
+	must(t, errors.Join(mend(f), f.SetRecord(3, 7, []byte("record"))))
+	if beneath, signed := d.contents(), volume.open(disk.OS, Mark{}).Mark().Signed; len(beneath) > 0 || signed != 7 {
+		t.Errorf("the mount point has %d files, and the volume shows a vote at height %d", len(beneath), signed)
+	}
+}

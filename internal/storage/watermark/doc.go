@@ -32,7 +32,10 @@
 // The watermark is lost if neither slot has an intact copy, or if the file is missing although the other files show
 // a block, a seat or a signature. The node then begins a new one that is unsure, which a restart does not change.
 // It tells no height and does not count itself, so it needs a quorum of other dealers to catch up, or f + 1 to
-// answer. In the epoch that then sits it abstains for two blocks. A running node writes the file again from memory
+// answer. In the epoch that then sits it abstains for two blocks. If the folder had no key either, the true watermark
+// may only be away, and would miss every vote. So the new one stays unsure, and the node does not vote, until it has a key.
+//
+// A running node writes the file again from memory
 // if it is missing or was replaced by an older one. It looks after each change, before a signature leaves, and once a
 // second. So a signing record or a lock's spare that loses its name is no worse than a rollback of the data folder.
 // If the file that has taken the name knows more, as on a volume that was mounted late, the node changes neither

@@ -79,6 +79,7 @@ type File struct {
 	slot   int  // the one that was last synced
 	mended bool // since Mend last said so
 	broken error
+	away   func() bool // see WatchVolume
 }
 
 // Open loads the watermark beside a key file, and writes it anew, which mends any damage.
