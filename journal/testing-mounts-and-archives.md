@@ -9,7 +9,7 @@ Unless a row says otherwise, each run had four dealers as real processes, on a b
 | What I did | What happened | Control | Now |
 |---|---|---|---|
 | Copied a stopped cluster for a trial, and let the copy hand over once | The copy erased the original's shares. The original read 0 of 4 trades, and could not save. | d4cfc1f8 read all 4, and saved. | Fixed as [831](bugs/831-a-copy-erased-the-originals-share.md). My script passes. |
-| Froze a dealer's data disk, gave it a new folder, and handed over | The node went back to erase on the frozen disk. It then outlived SIGKILL, and no new process could start. | d4cfc1f8 stopped, and returned. | Fixed in part as [832](bugs/832-a-hung-former-folder-kept-a-node-from-stopping.md). A new process now starts and votes, but the old one still outlives SIGKILL. After the runbook's `umount -l`, the node stops as it should. |
+| Froze a dealer's data disk, gave it a new folder, and handed over | The node went back to erase on the frozen disk. It then outlived SIGKILL, and no new process could start. | d4cfc1f8 stopped, and returned. | Fixed in part as [832](bugs/832-a-hung-former-folder-kept-a-node-from-stopping.md). A new process now starts and votes, but the old one still outlives SIGKILL. After the runbook's `umount -l`, the node stops as it should. A child process later mended the rest. |
 | Kept a job's `--lost 17 --lost-through 38` after those trades had returned, wrote off positions 1 to 10, and filled the office again | The statement lacked a deal, and exited with 0. | With its old database the office billed the deal. | The second fix of [689](bugs/689-a-refilled-office-takes-an-old-count.md). In my script the statement now fails. |
 | Gave a mock bucket a rule that lists `GLACIER` before `STANDARD_IA` | The bucket passed as safe, because the S3 client keeps only a rule's last transition. | The other order was refused. | Fixed later, under [820](bugs/820-a-bucket-that-expires-its-files.md). |
 | Put a tab and a comment after a bucket's secret, in a test of the reader alone | Both became part of the secret. | The former reader left them out. | Fixed, with a case in `TestASecretIsReadWholeAndNeverShown`. |

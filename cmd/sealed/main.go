@@ -65,6 +65,13 @@ For example:
   sealed submit --profile run/members/m0 --to m1 trade.txt`
 
 func main() {
+	if len(os.Args) == 2 && os.Args[1] == daemon.EraserArgument {
+		if err := daemon.RunEraser(); err != nil {
+			fmt.Fprintln(os.Stderr, "sealed:", err)
+			os.Exit(1)
+		}
+		return
+	}
 	// This comes before any signal is caught, since the new program would not know of it.
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		if err := wipe.Enable(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,8 @@ type Config struct {
 	Volatile bool
 	// Sentry erases from the real disks what the Keeper cannot. If it is nil, the Keeper gets one that never runs.
 	Sentry *Sentry
+	// Eraser returns a command that runs [ServeErasure]. If it is nil, the Keeper itself erases where the node's files lay before.
+	Eraser func() *exec.Cmd
 }
 
 // A Host is the node, as its Keeper sees it. State, Sitting and Changed must not wait for a disk.

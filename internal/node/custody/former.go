@@ -3,13 +3,10 @@ package custody
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
-
-	"tidewater.example/sealed/internal/storage/keyring"
 )
 
-// formerPatience is how long the node waits for the folders that were once its data folder. It may have left one because its disk hangs.
+// formerPatience is how long the node waits for the folders that once had its data or its key. It may have left one because its disk hangs.
 const formerPatience = 2 * time.Second
 
 // noteDataFolder comes before any secret is written to the data folder, which may be one that was named by mistake.
@@ -48,15 +45,12 @@ func (running formerFolders) each(folders []string, patience time.Duration, work
 
 func (k *Keeper) eraseInFormerFolders(running formerFolders, sitting uint64) error {
 	folders, _ := k.dataTrail().update() // the node's other writes report such a disk
-	return running.each(folders, formerPatience, func(folder string) error {
-		return wiping(func() error { return k.eraseInFormer(folder, sitting) })
-	})
+	return running.each(folders, formerPatience, func(folder string) error { return k.eraseInFormer(folder, sitting) })
 }
 
 func (k *Keeper) eraseInFormer(folder string, sitting uint64) error {
-	keys, _ := readTrail(filepath.Join(folder, PlacesName)) // a folder that names no key is left alone
-	erased, err := keyring.EraseIn(folder, keys[0], k.place(), k.Genesis.ID(), k.ID, sitting)
-	if erased {
+	outcome, err := k.eraseAt(folder, false, sitting)
+	if outcome.Any {
 		k.Log.Warn("erased old secrets in a folder that was once this node's dir; remove that folder if you no longer need it", "folder", folder)
 	}
 	return err

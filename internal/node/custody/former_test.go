@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/disk/disktest"
 	"tidewater.example/sealed/internal/storage/keyring"
 )
 
@@ -69,4 +71,42 @@ func TestAFormerFolderThatHangsHoldsUpNothing(t *testing.T) {
 			t.Errorf("the hung folder was tried %d times, and the other %d: %v", hung.Load(), sound.Load(), err)
 		}
 	})
+}
+
+const asEraser = "SEALED_TEST_ERASER"
+
+func TestAChildProcessErasesWhereTheNodeWasBefore(t *testing.T) {
+	if os.Getenv(asEraser) != "" {
+		if err := ServeErasure(os.Stdin, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	g := ledgertest.New(t, 4).Genesis
+	for program, starts := range map[string]bool{os.Args[0]: true, filepath.Join(t.TempDir(), "missing"): false} {
+		was := Files{FS: disk.OS, Dir: t.TempDir(), KeyFS: disk.OS, Key: filepath.Join(t.TempDir(), "key")}
+		k := newKeeper(Config{Files: was, Genesis: g, Log: slog.New(slog.DiscardHandler)})
+		saved := handover.Saved{Ledger: g.ID(), Secrets: []*handover.Secrets{{Epoch: 1}}}
+		if err := errors.Join(os.WriteFile(was.Key, nil, 0o600), k.noteDataFolder(), keyring.New(was.place()).Save(saved.Marshal())); err != nil {
+			t.Fatal(err)
+		}
+		var touched atomic.Bool
+		k.FS = disktest.Intercept(disk.OS, func(_, _ string, do func() error) error {
+			touched.Store(true)
+			return do()
+		})
+		k.KeyFS, k.Dir = k.FS, t.TempDir()
+		k.Eraser = func() *exec.Cmd {
+			child := exec.Command(program, "-test.run=^"+t.Name()+"$")
+			child.Env = append(os.Environ(), asEraser+"=1", "GORACE=atexit_sleep_ms=0")
+			return child
+		}
+		err := k.eraseInFormer(was.Dir, 2)
+		k.Key = filepath.Join(t.TempDir(), "key")
+		_, twinErr := k.eraseAt(was.Key, true, 2)
+		share, twin := disk.Verify(disk.OS, filepath.Join(was.Dir, "secrets-1")), disk.Verify(disk.OS, keyring.TwinPath(was.Key, 1))
+		if err := errors.Join(err, twinErr); err != nil || share == nil || twin == nil || touched.Load() == starts {
+			t.Errorf("with a child: %v, it says %v, leaves the share as %v and its twin as %v, and has itself touched a file: %v", starts, err, share, twin, touched.Load())
+		}
+	}
 }

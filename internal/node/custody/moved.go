@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,21 +34,17 @@ func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 	var tended time.Time
 	var sitting uint64
 	var failing bool
-	former := make(formerFolders)
+	var soon atomic.Bool
+	formerKeys, formerData := make(formerFolders), make(formerFolders)
 	for ok := true; ok; ok = follow.Sleep(ctx, mendEvery/2) {
-		if host.Sitting() == sitting && time.Since(tended) < tendEvery {
+		hurried := soon.Swap(false)
+		if !hurried && host.Sitting() == sitting && time.Since(tended) < tendEvery {
 			continue
 		}
 		tended, sitting = time.Now(), host.Sitting()
 		keyring.MarkAgainstBackups(k.Dir, k.Key, k.FoundingKey)
-		err := wiping(func() error {
-			soon, err := k.eraseLeftTwins(sitting)
-			if soon {
-				tended = time.Time{}
-			}
-			return err
-		})
-		err = errors.Join(err, k.eraseInFormerFolders(former, sitting))
+		err := k.eraseLeftTwins(formerKeys, sitting, &soon)
+		err = errors.Join(err, k.eraseInFormerFolders(formerData, sitting))
 		if err != nil && !failing {
 			k.Log.Error("could not erase the secrets where the key file or the data folder lay before; unless this node is a copy, shred them by hand", "error", err)
 		}
@@ -96,11 +93,14 @@ func (t trail) update() (former []string, err error) {
 	return former, disk.WriteAnew(disk.OS, t.path, disk.WithChecksum([]byte(strings.Join(places, "\x00"))))
 }
 
-func (k *Keeper) eraseLeftTwins(sitting uint64) (soon bool, err error) {
+// eraseLeftTwins sets soon if a twin has to wait for its copy in the present place.
+func (k *Keeper) eraseLeftTwins(running formerFolders, sitting uint64, soon *atomic.Bool) error {
 	places, _ := k.keyTrail().update() // the node's other writes report such a disk
-	for _, former := range places {
-		waiting, failure := keyring.EraseTwinsBeside(former, k.place(), k.Genesis.ID(), k.ID, sitting)
-		soon, err = soon || waiting, errors.Join(err, failure)
-	}
-	return soon, err
+	return running.each(places, formerPatience, func(former string) error {
+		outcome, err := k.eraseAt(former, true, sitting)
+		if outcome.Waiting {
+			soon.Store(true)
+		}
+		return err
+	})
 }

@@ -85,7 +85,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	return p.run(ctx, ready, func() error {
 		return node.Run(ctx, node.Config{
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
-			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set, Preflight: preflight,
+			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set, Preflight: preflight, Eraser: o.eraser(),
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
 			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second, KeyMayDelete: c.ArchiveKeyMayDelete},
 			FullReplay: c.FullReplay, CollectVotes: c.CollectVotes,
