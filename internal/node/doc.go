@@ -8,7 +8,7 @@
 // in which it acknowledges batches (deliver.go, spares.go), votes (vote.go, vouch.go,
 // ballots.go) and answers readers (reads.go), whom it serves a little longer (grace.go).
 // With an archive it drops old history (archive.go), and serves that from there (past.go). It may then begin at a snapshot (joining.go).
-// Whether it holds its columns is judged in one place (holdings.go).
+// What it may do is decided by package permit, from facts (permissions.go) such as whether it holds its columns (holdings.go).
 // When its disk is nearly full it gives up all but following the order and answering (room.go),
 // and on a full disk it does those in memory (readonly.go).
 //

@@ -1,8 +1,7 @@
 package node
 
-// This file is the one judge of whether a node holds its columns of ordered batches. Votes, offers of keys, the
-// status, and through that /readyz, the gauge and the authority's checks, all ask it. vouch.go does the same for
-// the batches that wait for a block.
+// This file finds out whether a node holds its columns of ordered batches, and package permit says what follows for
+// its votes, its offers of keys and its status. vouch.go does the same for the batches that wait for a block.
 //
 // No node can tell all that its disk lost while it was down. So each run proves its holdings anew, and until then
 // the node is not stocked. One that knows of a loss also records a debt, and does not vote meanwhile.
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/store"
 )
@@ -113,15 +113,14 @@ func (bf *backfill) awaitsOldVote(v *view) bool { return v.dealer && v.Tip.Heigh
 func (v *view) settledHeight() uint64 { return max(v.Tip.Height, readyLag) - readyLag }
 
 // judge reports whether another node may be wiped or given up on this one's word.
-// What a read-only node holds may be in its memory alone.
 func (bf *backfill) judge(v *view, h *holes) bool {
 	due := max(v.settledHeight(), bf.judgedTips.step(v.Tip.Height, columnLag))
 	if v.dealer { // the last committee's machines may go once this one's are ready
 		due = max(due, v.Committee.First-1)
 	}
-	behind, unsure := bf.behind(v)
-	return !bf.cutOff(v) && v.seat >= 0 && bf.proof.complete.Load() && !behind && !unsure && h.damaged == 0 && h.stuck.Count == 0 &&
-		bf.readOnly == nil && !bf.owesSpares.Load() && bf.provesVolumes() && bf.holdsUpTo(due)
+	f := bf.facts(v)
+	f.holes, f.due = h, due
+	return f.decide(permit.BeStocked) == permit.None
 }
 
 // stocked returns judge's last verdict, unless that is of another seat or an earlier epoch. It waits for no disk.
@@ -131,18 +130,6 @@ func (bf *backfill) stocked(ctx context.Context, v *view) bool {
 		h = bf.holes.Load()
 		return !h.stocked || h.seat == v.seat && h.epoch >= v.Committee.Epoch
 	}) && h.stocked && !bf.writes.hung()
-}
-
-// maySit reports whether a node that has caught up holds enough to offer keys, or to ask for a renewal. One that a
-// decree has added must have its proof, since its pool's other nodes may be retired once it has joined.
-func (bf *backfill) maySit(v *view) bool {
-	if v.Handover.KeyEntry(bf.self) == nil { // its decree may be in the very next block
-		return false
-	}
-	if v.Handover.Joining(bf.self) && !(bf.proof.complete.Load() && bf.provesVolumes()) {
-		return false
-	}
-	return bf.archiver.Load().Fit() == nil && bf.holdsAllBut(v.WrittenOff, v.settledHeight())
 }
 
 // committeeHasSigned reports whether the sitting committee has sealed a block.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
+	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -103,6 +105,9 @@ func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
 				t.Fatalf("at height %d it votes: %v; and its height counts: %v", s.Height, s.Voting, !s.Behind)
 			}
 			return s.Height >= caughtUpAt+4
+		})
+		c.until(p, "said why", func(*remote.StatusReply) bool {
+			return slices.Contains(c.Remote(p).Refusals(c.ctx), permit.Vote.Refusal(permit.Keyless))
 		})
 		ok(t, stop())
 	}

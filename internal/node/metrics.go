@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/protocol/handover"
 )
 
@@ -76,7 +77,7 @@ func newMetrics(n *node) *metrics {
 	gauge("ordering_timeout_level", "How many times the timeouts of voting have been doubled.", func() uint64 { return uint64(n.rotation.waiting().Level) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ordering_proposal_timeout_seconds", "How long this dealer waits for a proposal.")),
 		func() float64 { return n.rotation.waiting().Timeout.Seconds() })
-	flag("voting", "Whether the node votes.", func() bool { return n.rotation.voting() && !n.writes.hung() })
+	flag("voting", "Whether the node votes.", func() bool { return n.backfill.facts(n.now()).against(permit.Vote) == permit.None })
 	flag("vault_share", "Whether the node holds a share of the vault key.", func() bool {
 		t := n.rotation.term(n.now().Committee.Epoch)
 		return t != nil && t.vault.Load() != nil

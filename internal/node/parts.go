@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/node/custody"
 	"tidewater.example/sealed/internal/node/join"
+	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -142,6 +143,7 @@ type backfill struct {
 	idlers     sync.Map                          // by key, until when a pool mate is not waited for
 	backlog    backlog.Backlog                   // the gaps that could not be filled
 	holes      atomic.Pointer[holes]
+	reasons    [permit.Permissions]atomic.Uint32 // the last permit.Fact against each, of those that go through decide
 }
 
 // A dealer opens terms, hands them batches, ballots, notes and questions, and holds what they share.

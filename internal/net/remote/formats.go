@@ -153,6 +153,8 @@ type StatusReply struct {
 
 	// Unproven is set by the asker, and never sent: whoever answered has not shown that it holds the node's key.
 	Unproven bool `json:"unproven,omitempty"`
+	// Refusals is set by an asker that has also called [Node.Refusals], and is not sent here.
+	Refusals []string `json:"refusals,omitempty"`
 }
 
 // Stocked reports whether the node says that it holds its columns. Owes alone would do, but for nodes of

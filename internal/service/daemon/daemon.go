@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -230,7 +231,7 @@ func (p *process) nodeReady(ctx context.Context, l *listing) error {
 		return err
 	}
 	if err := checkReady(status); err != nil {
-		return err
+		return errors.New(strings.Join(append([]string{err.Error()}, self.Refusals(ctx)...), "; "))
 	}
 	return l.check(ctx)
 }
@@ -247,7 +248,7 @@ func checkReady(status *remote.StatusReply) error {
 		return fmt.Errorf("the history has holes: %d damaged records, and %d batches that other nodes cannot supply", status.Damaged, status.Stuck.Count)
 	}
 	if status.Owes {
-		return errors.New("it has not shown that it holds its columns: it is fetching them, waits for a block or is cut off, or its disk or archive is full or fails")
+		return errors.New("it has not shown that it holds its columns")
 	}
 	if status.Dealer && !status.Vault {
 		return errors.New("it has a seat, but no share of the vault key")
