@@ -25,7 +25,7 @@ Each row was listed at e4252846 or by a tester, all models, and was judged on th
 | A refill never asks retired nodes | Fixed as 394 | The tester's case was run again. |
 | Shredding retired dealers on `/readyz` and `stocked` loses trades | Not reproduced | `retire-node` was refused until the heirs were ready. All 35 trades were then read without the old nodes. |
 | `replace-node` leaves a pool an heir with no columns | No loss | Three pools of four were so left on a slow link. A round that was called at once did not complete, and the old dealers sat on. One called when the heirs were ready did, and all 35 trades were read. |
-| A late winner that is reinstalled from its `spare` does not abstain | True by reading, and not run | It is locked out, and so counts among the 21. The ledger may need its vote to order its reset. |
+| A late winner that is reinstalled from its `spare` does not abstain | Fixed with [925](bugs/925-late-mounts-forked-the-order.md) | A start with neither key nor watermark now counts as a lost watermark. That start has a test, and the reinstall itself was not run. |
 | A file system of size 0 passes for full | Fixed before | By reading. |
 | A read-only data volume is blamed on another process | The message is mended | Not run. The node still does not start there. |
 | Owed volumes that nobody can write off | Fixed as 405 and [532](bugs/532-lost-volumes-were-not-stuck.md) | Also run with one dealer wiped. |

@@ -90,7 +90,10 @@ func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
 	standIn := filepath.Join(t.TempDir(), "key")
 	signed := func() uint64 { return signing.SignedHeight(disk.OS, filepath.Join(c.DataDir(p), node.EngineDir)) }
 	before := signed()
-	for range 2 { // the second start finds the watermark that the first began
+	stop := c.runAlone(p, func(settings *node.Config) { settings.KeyFile, settings.Dir = standIn, t.TempDir() })
+	c.until(p, "began a watermark with neither folder", func(*remote.StatusReply) bool { return true })
+	ok(t, stop())
+	for range 2 {
 		stop := c.runAlone(p, func(settings *node.Config) { settings.KeyFile = standIn })
 		var caughtUpAt uint64
 		c.until(p, "caught up", func(s *remote.StatusReply) bool {

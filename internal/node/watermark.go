@@ -22,7 +22,8 @@ func (n *node) openWatermark() (err error) {
 		past.Epochs = seated + 1
 	}
 	// The watermark is older than any block or signature, so if it is missing beside one, it was lost.
-	past.Unsure = v.Tip.Height > 0 || past.Signed > 0 || past.Epochs > 0
+	// A new node has its key, so one without it has lost its whole folder, or looks in the wrong one.
+	past.Unsure = v.Tip.Height > 0 || past.Signed > 0 || past.Epochs > 0 || n.keeper.Keyless()
 	n.mark, err = watermark.Open(n.KeyFS, n.KeyFile, n.Genesis.ID(), n.self, past)
 	if errors.Is(err, watermark.ErrForeign) {
 		return code.BadConfig.Errorf("key: %v; check key, id and genesis in the config, and remove that file only if the node that wrote it will never run again", err)
