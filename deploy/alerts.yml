@@ -194,6 +194,10 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "A newcomer at {{ $labels.instance }} must check {{ $value }} handovers.", runbook: Old anchor}
+      - alert: SealedCertificateExpiring
+        expr: (sealed_gateway_browser_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate that {{ $labels.instance }} shows to browsers expires within 14 days, or has expired.", runbook: Expiring certificate}
       - alert: SealedSeatSlow
         expr: rate(sealed_gateway_missed_batches_total[5m]) > 0.1
         for: 10m

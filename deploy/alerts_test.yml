@@ -461,6 +461,18 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{instance="stuck"}', value: 1}]
 
+  # The tests' clock begins at 0, and a day has 86,400 seconds.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_browser_certificate_expiry_timestamp_seconds{instance="expired"}', values: 60x10}
+      - {series: 'sealed_gateway_browser_certificate_expiry_timestamp_seconds{instance="soon"}', values: 864000x10}
+      - {series: 'sealed_gateway_browser_certificate_expiry_timestamp_seconds{instance="renewed"}', values: 7776000x10}
+      - {series: 'sealed_gateway_browser_certificate_expiry_timestamp_seconds{instance="none"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedCertificateExpiring", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="expired"}', value: 1}, {labels: '{instance="soon"}', value: 1}]
+
   # A second ledger neither silences the first one's alerts nor raises any.
   - interval: 1m
     input_series:

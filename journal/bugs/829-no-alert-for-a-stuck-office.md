@@ -8,6 +8,6 @@
 
 **Cause.** The office did not say where the ledger ends, and the rules aggregated over all jobs.
 
-**Fix.** `SealedOfficeBehind` holds the office against a new gauge, and every aggregate is by job.
+**Fix.** `SealedOfficeBehind` holds the office against a new gauge, and every aggregate is by job. The reviewer had also read that no rule covers the certificate for browsers, which `SealedCertificateExpiring` now does.
 
 **Tests.** Cases in `deploy/alerts_test.yml`.

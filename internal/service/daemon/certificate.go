@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // certificateNotice is how long before a certificate expires the log begins to say so.
@@ -16,6 +18,18 @@ const certificateNotice = 14 * 24 * time.Hour
 type certificate struct {
 	atomic.Pointer[tls.Certificate]
 	read func() (*tls.Certificate, error)
+}
+
+func (c *certificate) expiry() prometheus.GaugeFunc {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "sealed_gateway_browser_certificate_expiry_timestamp_seconds",
+		Help: "When the certificate that the gateway shows to browsers expires, or 0 if it has none.",
+	}, func() float64 {
+		if shown := c.Load(); shown != nil {
+			return float64(shown.Leaf.NotAfter.Unix())
+		}
+		return 0
+	})
 }
 
 // watch reads the certificate again at each signal, and logs once an hour that it is about to expire, or has.

@@ -130,8 +130,10 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	if b := c.Browsers; b != nil {
 		browsers = &gateway.Browsers{Listen: b.Listen, Origins: b.Origins}
 	}
+	shown := new(certificate)
+	p.metrics.MustRegister(shown.expiry())
 	if b := c.Browsers; b != nil && b.TLS != nil {
-		shown := &certificate{read: b.ReadCertificate}
+		shown.read = b.ReadCertificate
 		shown.Store(b.TLS)
 		browsers.Certificate = shown.Load
 		go shown.watch(watching, o.reload, p.log)
