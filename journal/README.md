@@ -39,6 +39,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [catch-up](catch-up.md) | One history and one way to catch up, when a node may vote, and the simulation of that. |
 | **Disks** | |
 | [files-that-are-away](files-that-are-away.md) | Why a late mount or a mistyped folder costs only time, and which returning file a dealer may believe. |
+| [permissions](permissions.md) | One table of what a node may do, how it gets its facts, and how its reasons reach the operator. |
 | [unerasable-file-systems](unerasable-file-systems.md) | Which file systems a node refuses, and how trial clusters are let through. |
 | [erasing-first](erasing-first.md) | What a start may erase before it has opened its history. |
 | [storage](storage.md) | A log of segments with Pebble as its index, and what damage costs. |

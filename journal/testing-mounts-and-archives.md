@@ -61,3 +61,12 @@ I left out three more: a random storm, real failed syncs, and a lead that had ne
 - XFS, for which the machine had no tools, and so files that share blocks after `cp --reflink`. Nor did I try ZFS or an overlay.
 - One archive under two names, prefixes without versions, retries, and the merging of CSV files. I only read that code.
 - Real AWS or MinIO, and any committee of more than seven dealers.
+
+## A later attack on double signing
+
+Another engineer, a model, who had not written this code either, aimed faults at the signing record. Reading alone found the order of mounts that forks the ledger, and a script then showed it on real processes ([925](bugs/925-late-mounts-forked-the-order.md)).
+
+After the fix, two random runs of four minutes cut the power of one, two or all four dealers under load, 116 times in all. Each dealer had two ext4 volumes on loop devices, and a cut kept only what had reached their images.
+A dealer then started with its true volumes, with one or both missing, with one mounted under it, with the two crossed, with an old copy of its data, or with another node's. No key volume was restored from a backup.
+Of 1,466 receipts no two had one position, no node kept a proof of a double vote, and saving resumed once every volume was back. The last 60 trades of each run were read.
+The runs were not made on the code before the fix, so they do not show that they would have found it.
