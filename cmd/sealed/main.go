@@ -49,6 +49,7 @@ type commands struct {
 	Office   officeCommand    `cmd:"" group:"Operators" help:"Run the settlement office."`
 	Operator operatorCommands `cmd:"" group:"Operators" help:"Make an operator's keys, config files and descriptor."`
 	Genesis  genesisCommands  `cmd:"" group:"Operators" help:"Assemble genesis, or check it."`
+	MayStop  mayStopCommand   `cmd:"" group:"Operators" help:"Say whether some nodes or gateways can be stopped now, while saving goes on."`
 	Mend     mendCommand      `cmd:"" group:"Operators" help:"Rebuild blocks and manifests that are damaged on every node."`
 
 	Authority authorityCommands `cmd:"" group:"The authority" help:"Propose, sign and apply the authority's decisions."`

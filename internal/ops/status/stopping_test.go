@@ -1,0 +1,68 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// ledgerOf has pools of three, whose nodes are called d0, a0, b0, d1 and so on. The d nodes are seated.
+func ledgerOf(seats int, unready ...string) *LedgerReport {
+	r := &LedgerReport{Recent: true}
+	for seat := range seats {
+		for _, prefix := range []string{"d", "a", "b"} {
+			r.Processes = append(r.Processes, Line{Name: fmt.Sprint(prefix, seat), Seat: &seat, seated: prefix == "d"})
+		}
+	}
+	r.Processes = append(r.Processes, Line{Name: "g0", Address: "gateway.example:7410"}, Line{Name: "g1"})
+	for i, p := range r.Processes {
+		r.Processes[i].ready = !slices.Contains(unready, p.Name)
+	}
+	return r
+}
+
+func first(count int, prefixes ...string) (names []string) {
+	for _, prefix := range prefixes {
+		for seat := range count {
+			names = append(names, fmt.Sprint(prefix, seat))
+		}
+	}
+	return names
+}
+
+func TestMayStop(t *testing.T) {
+	for _, c := range []struct {
+		seats, spare  int
+		unready, stop []string
+		refusal       string
+	}{
+		{4, DefaultSpare, nil, []string{"d0"}, ""},
+		{4, DefaultSpare, nil, []string{"d0", "d0", "a0", "b0"}, ""},
+		{4, DefaultSpare, nil, []string{"d0", "d1"}, "2 dealers would be ready, and it takes 3 and 0 to spare"},
+		{4, DefaultSpare, []string{"d1"}, []string{"d0"}, "2 dealers would be ready"},
+		{4, 1, []string{"d1"}, []string{"d1"}, ""},
+		{64, DefaultSpare, nil, first(11, "d", "a", "b"), ""},
+		{64, DefaultSpare, nil, first(12, "d"), "52 dealers would be ready, and it takes 43 and 10 to spare"},
+		{64, 0, nil, first(21, "d"), ""},
+		{64, 0, nil, first(22, "d"), "42 dealers"},
+		{64, DefaultSpare, nil, first(33, "a"), ""},
+		{64, DefaultSpare, first(33, "a"), []string{"b63"}, "would seat 52.7 ready nodes"},
+		{4, DefaultSpare, nil, []string{"g0"}, ""},
+		{4, DefaultSpare, []string{"g1"}, []string{"gateway.example:7410"}, "no other gateway"},
+		{4, DefaultSpare, nil, []string{"d0", "d4"}, `no node or gateway has the name or address "d4"`},
+	} {
+		err := ledgerOf(c.seats, c.unready...).MayStop(c.stop, c.spare)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestNothingMayStopWhileSavingIsInDoubt(t *testing.T) {
+	r := ledgerOf(4)
+	r.Problem, r.InDoubt = "a partition", true
+	if r.MayStop([]string{"a0"}, DefaultSpare) == nil {
+		t.Error("a standby may stop")
+	}
+}
