@@ -46,15 +46,9 @@ type Grant = genesis.Grant
 
 // Grants returns everybody's grants, as of a tip that a quorum of dealers signs during the call.
 func (m *Member) Grants(ctx context.Context) ([]Grant, error) {
-	return withQuorum(ctx, m, func(ctx context.Context, g *gateway) ([]Grant, error) {
-		tip, err := m.proveTip(ctx, g)
-		if err != nil {
-			return nil, err
-		}
-		record, _, err := m.registry(ctx, g, tip)
-		if err != nil {
-			return nil, err
-		}
-		return record.Grants, nil
-	})
+	record, err := withQuorum(ctx, m, m.currentRegistry)
+	if err != nil {
+		return nil, err
+	}
+	return record.Grants, nil
 }

@@ -36,3 +36,13 @@ func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (re
 	}
 	return &proof.Record, at, nil
 }
+
+// currentRegistry returns the registry as of a tip that is proven during the call.
+func (m *Member) currentRegistry(ctx context.Context, g *gateway) (*ledger.RegistryRecord, error) {
+	tip, err := m.proveTip(ctx, g)
+	if err != nil {
+		return nil, err
+	}
+	record, _, err := m.registry(ctx, g, tip)
+	return record, err
+}

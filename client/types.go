@@ -90,6 +90,7 @@ const (
 	ErrBadConfig       = code.BadConfig       // a profile, roster or genesis is wrong
 	ErrDamaged         = code.Damaged         // a file of the outbox fails its checksum, so its trade may be saved
 	ErrMalformedTrade  = code.MalformedTrade  // saved, but junk, or hidden from its counterparty
+	ErrNoAuditKey      = code.NoAuditKey      // the member's grant lacks the audit key of a trade that it covers
 	ErrGrantExtended   = code.GrantExtended   // a new grant covers a position that Settle has gone past
 	ErrWrittenOff      = code.WrittenOff      // saved, but it cannot be rebuilt, and the authority has declared it lost
 	ErrUnknownID       = code.UnknownID       // no saved trade has this ID

@@ -83,15 +83,9 @@ func (m *Member) writtenOff(ctx context.Context, g *gateway) ledger.Spans {
 
 // WrittenOff returns the positions that the authority has written off, as of a tip that is proven during the call.
 func (m *Member) WrittenOff(ctx context.Context) ([]Span, error) {
-	return withQuorum(ctx, m, func(ctx context.Context, g *gateway) ([]Span, error) {
-		tip, err := m.proveTip(ctx, g)
-		if err != nil {
-			return nil, err
-		}
-		record, _, err := m.registry(ctx, g, tip)
-		if err != nil {
-			return nil, err
-		}
-		return record.WrittenOff, nil
-	})
+	record, err := withQuorum(ctx, m, m.currentRegistry)
+	if err != nil {
+		return nil, err
+	}
+	return record.WrittenOff, nil
 }

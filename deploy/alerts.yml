@@ -198,6 +198,12 @@ groups:
         expr: (sealed_gateway_browser_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate that {{ $labels.instance }} shows to browsers expires within 14 days, or has expired.", runbook: Expiring certificate}
+      - alert: SealedNoAuditKey
+        # The founders' epoch has no trades, and lists no audit key.
+        expr: sealed_gateway_audit_keys == 0 and sealed_gateway_epoch > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The ledger has no audit key, so a third of any one committee can open every trade.", runbook: No audit key}
       - alert: SealedSeatSlow
         expr: rate(sealed_gateway_missed_batches_total[5m]) > 0.1
         for: 10m

@@ -362,6 +362,20 @@ tests:
         eval_time: 65m
         exp_samples: [{labels: '{instance="overdue"}', value: 1}]
 
+  # Founders list no audit key, and nor does a ledger that has just risen to version 4.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_gateway_epoch{instance="bare"}', values: 9x70}
+      - {series: 'sealed_gateway_audit_keys{instance="bare"}', values: 0x70}
+      - {series: 'sealed_gateway_epoch{instance="founding"}', values: 0x70}
+      - {series: 'sealed_gateway_audit_keys{instance="founding"}', values: 0x70}
+      - {series: 'sealed_gateway_epoch{instance="cured"}', values: 9x70}
+      - {series: 'sealed_gateway_audit_keys{instance="cured"}', values: 0x50 1x19}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SealedNoAuditKey", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{instance="bare"}', value: 1}]
+
   # A burst is shed and retried.
   - interval: 1m
     input_series:

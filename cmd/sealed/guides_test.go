@@ -85,7 +85,7 @@ func TestTheGuidesFunctionKeepsAProposalThatFails(t *testing.T) {
 }
 
 // checkNoSharedSecret finds each secret key in one file only, and in each
-// operator's folder just the keys that its descriptor lists.
+// operator's folder just the keys that its descriptor lists. The audit key is in one file of each holder, and in no other.
 func checkNoSharedSecret(t *testing.T, dir string) {
 	files, secrets, ids := make(map[string]string), make(map[string]string), make(map[string]sign.PublicKey)
 	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -103,7 +103,14 @@ func checkNoSharedSecret(t *testing.T, dir string) {
 		}
 		return err
 	}))
-	if len(secrets) != 23 { // 5 operators, 9 nodes, 2 gateways, 3 holders and 4 members
+	for _, shared := range []string{"ben/audit.key", "cho/audit.key"} {
+		if files[shared] != files["ann/audit.key"] {
+			t.Errorf("%s is not the audit key", shared)
+		}
+		delete(files, shared)
+		delete(secrets, shared)
+	}
+	if len(secrets) != 24 { // 5 operators, 9 nodes, 2 gateways, 3 holders, 4 members and the audit key
 		t.Errorf("found %d keys", len(secrets))
 	}
 	for home, secret := range secrets {

@@ -22,6 +22,8 @@ type memberCommands struct {
 	FirstCard  memberFirstCard  `cmd:"" help:"Declare that no key with no time will be repeated from before the member's present card."`
 	Recover    memberRecover    `cmd:"" hidden:"" passthrough:""`
 	GrantKey   memberGrantKey   `cmd:"" help:"Print the public key that a grant to the member names."`
+
+	ExportAuditKeys memberExportAuditKeys `cmd:"" help:"Write out the audit keys that the member's grant carries, for an authority that has lost them."`
 }
 
 type memberInit struct {

@@ -160,6 +160,7 @@ type genesisCommands struct {
 
 type genesisAssemble struct {
 	crowdingFlag
+	foundingAuditFlags
 	Name        string        `required:"" placeholder:"NAME" help:"The ledger's name."`
 	Dealers     int           `default:"64" help:"Seats on the committee."`
 	Round       time.Duration `default:"15m" help:"How long a committee sits."`
@@ -188,6 +189,9 @@ func (c *genesisAssemble) Run() error {
 		return err
 	}
 	if err := c.checkSites(new(genesis.Registry), &terms.Registry); err != nil {
+		return err
+	}
+	if err := c.addAuditKey(terms); err != nil {
 		return err
 	}
 	if err := config.Create(c.Out, config.JSON(terms), 0o644); err != nil {
@@ -228,6 +232,7 @@ func (c *genesisDraw) Run() error {
 type genesisCheck struct {
 	Genesis     string   `required:"" xor:"file" placeholder:"FILE" help:"The ledger's genesis file."`
 	Terms       string   `required:"" xor:"file" placeholder:"FILE" help:"The terms, before the founders are drawn."`
+	AuditKey    string   `placeholder:"FILE" help:"For a holder of the authority: the file of the audit key, which the ledger must name and give to each grant."`
 	Descriptors []string `arg:"" optional:"" name:"descriptor" help:"Your own, and any others that you have."`
 }
 
@@ -243,6 +248,15 @@ func (c *genesisCheck) Run() error {
 	descriptors, err := loadDescriptors(c.Descriptors)
 	if err != nil {
 		return err
+	}
+	if c.AuditKey != "" {
+		secret, err := config.LoadAuditKey(c.AuditKey)
+		if err != nil {
+			return err
+		}
+		if err := setup.CheckAuditKey(g, secret); err != nil {
+			return err
+		}
 	}
 	return setup.Review(os.Stdout, g, descriptors)
 }

@@ -29,7 +29,7 @@ type metrics struct {
 
 	stageSeconds *prometheus.HistogramVec
 
-	anchorEpoch, anchorTime prometheus.Gauge
+	auditKeys, anchorEpoch, anchorTime prometheus.Gauge
 
 	readWindow, connections, beat, turnWait prometheus.Gauge
 	callUps                                 prometheus.Counter
@@ -79,6 +79,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		roster:      gauge("roster", "Number of the roster in force."),
 		height:      gauge("height", "Height of the latest block."),
 		epoch:       gauge("epoch", "Epoch of the latest block."),
+		auditKeys:   gauge("audit_keys", "How many audit keys the committee of the latest block lists."),
 		anchorEpoch: gauge("anchor_epoch", "Epoch of the newest anchor, or 0 if there is none."),
 		anchorTime:  gauge("anchor_timestamp_seconds", "When the committee of the newest anchor took its seats."),
 		blockTime:   gauge("block_timestamp_seconds", "Time of the latest block."),

@@ -126,6 +126,10 @@ func (e *Experiment) judge(ctx context.Context, run *report.Run, f *check.Findin
 		return ctx.Err()
 	}
 	spy := secrecy.Run{History: h, Order: order, Members: readers.Members, Suspects: suspects, Findings: f}
+	spy.AuditKeys, err = c.AuditKeys()
+	if err != nil {
+		return err
+	}
 	err = spy.Check(ctx)
 	e.Log.Info("checked secrecy", "after", time.Since(began).Round(time.Millisecond))
 	return errors.Join(err, ctx.Err())

@@ -8,7 +8,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { GatewayService, RefusalSchema } from "./generated/sealed/v1/gateway_pb.js";
 import type { Listing } from "./genesis.js";
 import type { Keys } from "./keys.js";
-import { base64, type Bytes, ensure, H, join, SealedError, u64, unhex, VERSION } from "./wire.js";
+import { base64, type Bytes, ensure, H, join, FINAL_CODES, SealedError, u64, unhex, VERSION } from "./wire.js";
 
 export const CALL_TIMEOUT_MS = 15_000;
 
@@ -143,7 +143,7 @@ function refuse(cause: unknown): never {
   const [refusal] = err.findDetails(RefusalSchema);
   const code = sanitize(refusal?.code || "unavailable");
   throw new SealedError(
-    code === "too_old" ? "unavailable" : code, // too_old ends a call, so it must never rest on a gateway's word
+    FINAL_CODES.includes(code) ? "unavailable" : code,
     sanitize(err.rawMessage),
     Math.min(refusal?.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS),
   );

@@ -1,6 +1,7 @@
 // Genesis, the document that a ledger is founded with (docs/spec/ledger.md).
 
 import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { encodeBox, MAX_AUDIT_KEYS, MAX_BOXES } from "./audit.js";
 import { parseKey, soundSigningKey, threshold, validSeats, verify } from "./group.js";
 import { binary, digits, integer, listOf, object, omitted, parseStrictly, type Shape, string } from "./json.js";
 import { type Bytes, checking, ensure, equal, H, hex, join, list, SealedError, text, u32, u64, unhex, utf8 } from "./wire.js";
@@ -39,6 +40,8 @@ const genesisShape = object({
   gateways: listOf(listingShape),
   grants: listOf(object({ key, from: integer, to: integer })),
   sites: omitted(listOf(object({ key, site: string })), []),
+  audit_keys: omitted(listOf(key), []),
+  boxes: omitted(listOf(object({ audit_key: key, grantee: key, sealed: key })), []),
   founding_keys: listOf(listOf(key)),
   contributors: listOf(object({ operator: string, key, commitment: binary(32) })),
   reveals: omitted(listOf(object({ value: binary(32), signature: binary(64) })), []),
@@ -77,6 +80,7 @@ export function parseGenesis(json: string) {
       ),
       ...(g.sites.length > 0 ? [u32(EXTENSION), list(g.sites.map((s) => join(unhex(s.key), text(s.site))))] : []),
       list(g.gateways.map(encodeListing)),
+      encodeAudit(g),
       list(g.grants.map((grant) => join(unhex(grant.key), u64(grant.from), u64(grant.to)))),
       list(g.founding_keys.map(keys)),
       list(g.contributors.map((c) => join(text(c.operator), unhex(c.key), c.commitment))),
@@ -93,6 +97,21 @@ export function parseGenesis(json: string) {
     });
     return { id, protocol: FOUNDING_PROTOCOL[g.version], authority: g.authority, founders, gateways: g.gateways };
   });
+}
+
+/** A genesis with no audit key takes no bytes for it. */
+function encodeAudit({ audit_keys, boxes }: GenesisFile): Bytes {
+  if (audit_keys.length === 0) return new Uint8Array();
+  const encoded = boxes.map((box) => encodeBox({ auditKey: unhex(box.audit_key), grantee: unhex(box.grantee), sealed: unhex(box.sealed) }));
+  return join(u32(EXTENSION), list(audit_keys.map((k) => unhex(k))), list(encoded));
+}
+
+function checkAudit(g: GenesisFile) {
+  rule(g.audit_keys.length <= MAX_AUDIT_KEYS, "audit_keys", "there are too many");
+  g.audit_keys.forEach((k, i) => rule(parseKey(unhex(k)), `audit_keys[${i}]`, "is unusable"));
+  const due = new Set(g.audit_keys.flatMap((k) => g.grants.map((grant) => k + grant.key)));
+  const fit = g.boxes.length <= MAX_BOXES && g.boxes.map((box) => box.audit_key + box.grantee).join() === [...due].join();
+  rule(fit, "boxes", "there must be one for each audit key and each grant's key");
 }
 
 const fits = (s: string) => s !== "" && utf8(s).length <= MAX_TEXT_BYTES;
@@ -120,6 +139,7 @@ function check(g: GenesisFile, termsId: Bytes) {
   rule(g.sites.length === 0 || g.version >= 5, "sites", `a genesis of version ${g.version} has none`);
   rule(fits(g.name), "name", "is empty or too long");
   rule(1 <= g.round_seconds && g.round_seconds <= MAX_ROUND_SECONDS, "round_seconds", "is not from a second to a year");
+  rule(g.audit_keys.length === 0 || g.version >= 5, "audit_keys", "a genesis of this version has none");
   rule(fitsKeys(g.authority), "authority", "the threshold does not fit the keys");
   g.authority.keys.forEach((k, i, keys) => rule(usable(k, i, keys), `authority.keys[${i}]`, "is unusable or listed twice"));
 
@@ -154,6 +174,7 @@ function check(g: GenesisFile, termsId: Bytes) {
     rule(parseKey(unhex(grant.key)), `grants[${i}].key`, "is unusable");
     rule(grant.to === 0 || grant.to >= grant.from, `grants[${i}].to`, "lies before from");
   });
+  checkAudit(g);
 
   const layout = (lists: unknown[][]) => lists.map((l) => l.length).join();
   rule(layout(g.founding_keys) === layout(g.pools), "founding_keys", "there must be one for each node");

@@ -1,8 +1,9 @@
 // A member's secrets, and the keys that it derives for each trade (docs/spec/sharing.md).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import type { Box } from "./audit.js";
 import { type Front, SERIAL_BYTES, tradeId } from "./commitment.js";
-import { G, Hs, Hs4, parseKey, times } from "./group.js";
+import { Fn, G, Hs, Hs4, parseKey, parseScalar, times } from "./group.js";
 import { type Bytes, copyOf, ensure, equal, H, H4, join, u32, u8, utf8 } from "./wire.js";
 
 /** A member's public keys. */
@@ -26,7 +27,7 @@ export interface Access {
   role: Role;
   /** The key to which dealers seal their answers. */
   key: bigint;
-  /** The secret that opens the role's wrap. */
+  /** The secret that opens the role's wrap. An auditor's is 0, which serves only where the trade's epoch has no audit key. */
   secret: bigint;
 }
 
@@ -37,8 +38,6 @@ export interface Slot {
 }
 
 export const KAPPA_BYTES = 16;
-/** The secret of the audit key. No version of the protocol decrees one yet, so that key is the identity. */
-const AUDIT_SECRET = 0n;
 
 export const orderSecret = ({ birth, kappa }: Slot) => Hs4("order-key", kappa, u32(birth));
 export const serialOf = (birth: number, K: Bytes) => H4("order-serial", u32(birth), K).subarray(0, SERIAL_BYTES);
@@ -77,6 +76,25 @@ export class Keys {
     return { birth, kappa: this.derive("order-secret", ledger, u32(birth), utf8(key)).subarray(0, KAPPA_BYTES) };
   }
 
+  get #grantSecret(): bigint {
+    return Hs("member-grant", this.#seed);
+  }
+
+  /** The key that a grant to this member names. */
+  get grantKey(): Bytes {
+    return times(this.#grantSecret, G);
+  }
+
+  /** Returns the secret of an audit key, if one of the boxes holds it for this member. The secret proves itself, so boxes may come from anyone. */
+  openBox(auditKey: Bytes, boxes: Box[]): bigint | undefined {
+    const { grantKey } = this;
+    const box = boxes.find((box) => equal(box.auditKey, auditKey) && equal(box.grantee, grantKey));
+    const [S, sealed] = [parseKey(auditKey), box && parseScalar(box.sealed)];
+    if (!S || sealed === undefined) return undefined;
+    const secret = Fn.create(sealed - Hs4("audit-box", auditKey, grantKey, times(this.#grantSecret, S)));
+    return secret !== 0n && equal(times(secret, G), auditKey) ? secret : undefined;
+  }
+
   /** Reads as the party whose tag is this member's, or else by the member's grants. Anyone can plant a tag, so it names no party. */
   access(m: Front): Access {
     const point = times(this.#reading, parseKey(m.R) ?? G);
@@ -84,7 +102,7 @@ export class Keys {
       ? [Role.Author, Role.Counterparty].map((role) => partyKey(role, point, m.R, tradeId(m)))
       : [Hs("author-key", this.#seed, m.R), firstCounterpartyKey(point, m.R)];
     const role = keys.findIndex((key, role) => equal(readerTag(m.R, role, key), m.tags[role]));
-    if (role < 0) return { role: Role.Auditor, key: Hs("member-grant", this.#seed), secret: AUDIT_SECRET };
+    if (role < 0) return { role: Role.Auditor, key: this.#grantSecret, secret: 0n };
     return { role, key: keys[role], secret: this.#reading };
   }
 }

@@ -6,6 +6,7 @@
 //  2. Vault shares with proofs, and pieces with paths to the batch's column roots.
 //  3. Whole checked columns. Their codeword is what was saved, so if it does not open, its author is to blame.
 
+import { auditKeyAt } from "./audit.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Disclosure, encodeQuery, provesShare, publicShare, readDisclosure, Secret, Text, unseal, Verdict } from "./answer.js";
 import { checkManifest, holders, pieceOfColumn, pieceOfRun, span } from "./batch.js";
@@ -13,7 +14,7 @@ import { pieceSize, type Scope } from "./commitment.js";
 import type { Trade } from "./draft.js";
 import { decodeRows, encodeRows } from "./erasure.js";
 import { Fn, G, IDENTITY, lagrange, parsePoint, parseScalar, type Point, quorum, scalarOfHash, threshold, times } from "./group.js";
-import type { Access } from "./keys.js";
+import { type Access, Role } from "./keys.js";
 import { open, vaultOf } from "./share.js";
 import type { Committee } from "./committees.js";
 import type { Proof, Verifier } from "./verifier.js";
@@ -116,6 +117,8 @@ export class Climb {
     private readonly source: Source,
     private readonly proof: Proof,
     private readonly access: Access,
+    /** Gives the secret of an audit key. What it throws ends the read, and blames no author. */
+    private readonly auditSecret: (key: Bytes) => Promise<bigint>,
   ) {
     this.#sitting = verifier.latest;
     this.#vault = this.#sitting.vault.map(point);
@@ -126,6 +129,8 @@ export class Climb {
   /** Returns the verdict. What it throws is about this source and this moment. */
   async run(road: Road): Promise<Trade | SealedError> {
     const { epoch } = this.#scope;
+    // An earlier committee would not know the audit key of this epoch.
+    ensure(epoch <= this.#sitting.epoch, "unavailable", "the trade's committee is not known to sit yet");
     // Which committee is asked first depends only on the ledger and the clock, or it would tell members apart.
     const sits = epoch === this.#sitting.epoch;
     const previous = road === "any" && epoch + 1 === this.#sitting.epoch;
@@ -140,7 +145,10 @@ export class Climb {
     }
     await this.#askSittingDealers(road).catch(async (err) => {
       // While the new committee has yet to start, the old one still has its key shares.
-      if (previous && (!keysFirst || this.#leftKeyShares) && err.code === "unavailable") await askOwnDealers().catch(() => {}); // err says more
+      if (previous && (!keysFirst || this.#leftKeyShares) && err.code === "unavailable")
+        await askOwnDealers().catch((own) => {
+          if (own.code === "no_audit_key") throw own; // otherwise err says more
+        });
       if (!this.#verdict) throw err;
     });
     if (this.#rungs.length > 1) this.#blame();
@@ -171,7 +179,7 @@ export class Climb {
     this.#rungs.push(rung);
     if (rung.pieces.size >= this.#t) [this.#text, this.#ciphertext] = [text, decodeRows(this.#scope.seats, rung.pieces)];
     if (rung.shares.size >= this.#t) this.#combine(rung);
-    this.#judge(rung);
+    await this.#judge(rung);
   }
 
   /** Asks until nothing is lacking or nobody is left to ask. Doubts about a dealer only ever put it last. */
@@ -304,7 +312,7 @@ export class Climb {
   }
 
   /** Gives a verdict only if every other reader must reach it too. That takes the true key and the true ciphertext. */
-  #judge(rung: Rung) {
+  async #judge(rung: Rung) {
     // Only a quorum can deny. Fewer may be the liars and honest dealers that never saw a grant's block.
     const q = quorum(this.#scope.seats);
     if (rung.denials.size >= q) {
@@ -318,13 +326,16 @@ export class Climb {
     if (!this.#shared || !this.#ciphertext) return;
 
     const { commitment } = this.proof;
+    const auditKey = auditKeyAt(this.#sitting.auditEras, this.#scope.epoch);
+    const { role } = this.access;
+    const secret = auditKey && role === Role.Auditor ? await this.auditSecret(auditKey) : this.access.secret;
     const opened = (this.#opened = open(
       this.#scope,
-      vaultOf(this.#sitting.vault[0]),
+      vaultOf(this.#sitting.vault[0], auditKey),
       commitment,
       this.#shared,
       this.#ciphertext,
-      this.access,
+      { role, secret },
     ));
     this.#proven ||= !!opened;
     if (!this.#proven) {

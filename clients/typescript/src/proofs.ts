@@ -11,6 +11,7 @@ import { Hints } from "./notice.js";
 import { LastBlock } from "./showing.js";
 import { AGAIN } from "./standing.js";
 import {
+  namesRegistry,
   parseAbsence,
   parseBlockEnds,
   parseProof,
@@ -18,6 +19,7 @@ import {
   parseSealedHeader,
   parseTip,
   type Receipt,
+  type RegistryProof,
   type SealedHeader,
   type Verifier,
 } from "./verifier.js";
@@ -161,6 +163,18 @@ export class Proofs {
         return true;
       })
       .catch(() => false);
+  }
+
+  /** Returns the registry as of a tip that a quorum of dealers vouches for during the call. */
+  async currentRegistry(service: Service): Promise<RegistryProof["record"]> {
+    const tip = await this.tip(service, 0);
+    const proof = parseRegistryProof((await service.registry({ height: BigInt(tip.height) })).proof);
+    if (namesRegistry(tip, proof.record)) return proof.record;
+    ensure(proof.header.height > tip.height, "unavailable", `the registry on offer is not that of block ${tip.height} or a later one`);
+    await this.committee(service, proof.header.epoch);
+    this.verifier.registry(proof);
+    if (!this.verifier.committees.sawClosing(proof.header)) await this.confirm(service, proof.header, this.verifier.committees.pinnedEpoch);
+    return proof.record;
   }
 
   /** Learns the committee that the hint stood for, unless another call has. */

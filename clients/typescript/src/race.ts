@@ -4,7 +4,7 @@
 import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
 import { DECLINED } from "./gateway.js";
 import { AGAIN, DETOUR_TURN, isFault, isShed, MAX_HEDGE_DELAY, type Outcome, type Pace, type Standing } from "./standing.js";
-import { SealedError } from "./wire.js";
+import { FINAL_CODES, SealedError } from "./wire.js";
 
 export interface Policy {
   /** A code that ends the call if every gateway gives it. No refusal carries a proof, so one gateway's word is not enough. */
@@ -279,8 +279,8 @@ export class Race {
    * Those that do so say nothing of the question, so the policy's refusal must not be the word of fewer.
    */
   verdict(): SealedError | undefined {
-    const tooOld = this.#lanes.find(({ error }) => error?.code === "too_old"); // which only the verifier finds
-    if (tooOld) return tooOld.error;
+    const proven = this.#lanes.find(({ error }) => error && FINAL_CODES.includes(error.code));
+    if (proven) return proven.error;
     const { refusal } = this.policy;
     const refusing = this.#lanes.filter((lane) => this.#refuses(lane));
     if (refusing.length < this.#lanes.length) return undefined;

@@ -9,8 +9,8 @@ import { Climb, Memory, type Road } from "./ladder.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { RosterRef } from "./rosterfile.js";
 import type { RosterView } from "./rosterview.js";
-import { parseProof, type Receipt } from "./verifier.js";
-import { ensure, SealedError } from "./wire.js";
+import { parseProof, parseRegistryProof, type Receipt } from "./verifier.js";
+import { type Bytes, ensure, equal, hex, SealedError } from "./wire.js";
 
 // How long a read waits for dealers that withhold a trade to become a quorum, or to hear of a grant.
 // It waits as long for another gateway to rebuild a trade that is written off.
@@ -21,6 +21,8 @@ export type SavedTrade = Trade & { receipt: Receipt; roster: RosterRef };
 
 export class Reader {
   readonly #grantMemory = new Memory();
+  /** By audit key, in hexadecimal. */
+  readonly #auditSecrets = new Map<string, bigint>();
 
   /** The first of the keys is the present one. */
   constructor(
@@ -41,6 +43,30 @@ export class Reader {
     });
     ensure(receipt, "unknown_id", "a quorum of dealers knows of no saved trade with this ID");
     return receipt;
+  }
+
+  /**
+   * Returns the secret of an audit key from the member's box. A secret proves itself, so any registry that has
+   * a good box will do. Only the registry of a proven tip shows that there is none, since a gateway can hide a decree.
+   */
+  async #auditSecret(service: Service, key: Bytes): Promise<bigint> {
+    const [keys] = this.keys;
+    let secret = this.#auditSecrets.get(hex(key));
+    secret ??= keys.openBox(key, parseRegistryProof((await service.registry({})).proof).record.boxes);
+    if (secret === undefined) {
+      const { boxes, grants } = await this.proofs.currentRegistry(service);
+      const { grantKey } = keys;
+      const granted = grants.some((grant) => equal(grant.key, grantKey));
+      ensure(granted, "unconfirmed", "some dealers have yet to hear that the member's grants are revoked");
+      secret = keys.openBox(key, boxes);
+    }
+    ensure(
+      secret !== undefined,
+      "no_audit_key",
+      `this member's grant carries no good copy of audit key ${hex(key)}; have the authority issue the grant again with that key at hand`,
+    );
+    this.#auditSecrets.set(hex(key), secret);
+    return secret;
   }
 
   async read(id: string, { road = "any", timeoutMs = 60_000, signal }: CallOptions & { road?: Road }): Promise<SavedTrade> {
@@ -69,14 +95,19 @@ export class Reader {
       return provenAt < Infinity && (everywhere || performance.now() - provenAt > CONFIRMATION_MS);
     };
     const climb = (service: Service, gateway: Gateway) =>
-      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, access).run(road).catch(async (err) => {
-        if (err.code === "unavailable" && (await isGap(service, gateway))) {
-          return new SealedError("written_off", "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost");
-        }
-        throw err.code === "unconfirmed" && performance.now() < hopeUntil
-          ? new SealedError(err.code, "too few dealers are sure", 250)
-          : err;
-      });
+      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, access, (key) => this.#auditSecret(service, key))
+        .run(road)
+        .catch(async (err) => {
+          if (err.code === "unavailable" && (await isGap(service, gateway))) {
+            return new SealedError(
+              "written_off",
+              "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost",
+            );
+          }
+          throw err.code === "unconfirmed" && performance.now() < hopeUntil
+            ? new SealedError(err.code, "too few dealers are sure", 250)
+            : err;
+        });
     const verdict = await this.calls.run("reading", policy, async (service, gateway) =>
       overtaken() ? undefined : climb(service, gateway),
     );

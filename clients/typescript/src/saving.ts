@@ -1,6 +1,7 @@
 // Saving a draft. A save goes by the newest header that the member has verified, and its split names that header's roster.
 // The ledger counts the trade only under that very roster, so the header need not be fresh (docs/spec/order-keys.md).
 
+import { auditKeyAt } from "./audit.js";
 import type { Calls } from "./calls.js";
 import { tradeId } from "./commitment.js";
 import type { Deadline } from "./deadline.js";
@@ -118,10 +119,13 @@ export class Saver {
       if (!proofs.takesKeyed) await this.rosters.tip(service); // a gateway may be hiding the committee that does
       if (!proofs.takesKeyed) return "old_ledger";
       if (superseded()) return "superseded";
-      const { epoch, vault, seats } = proofs.verifier.latest;
+      const { epoch, vault, auditEras, seats } = proofs.verifier.latest;
       if (!splits.has(epoch)) {
         const deliveryKeys = seats.map((seat) => seat.delivery);
-        splits.set(epoch, checkedSplit(proofs.verifier.scope(epoch), roster, vault[0], deliveryKeys, draft));
+        splits.set(
+          epoch,
+          checkedSplit(proofs.verifier.scope(epoch), roster, [vault[0], auditKeyAt(auditEras, epoch)], deliveryKeys, draft),
+        );
       }
       const sent = performance.now();
       const worthWaiting = () => this.calls.failover.saving.slowEverywhere(gateway, sent);

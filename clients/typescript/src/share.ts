@@ -25,8 +25,12 @@ export interface Vault {
   S: Point;
 }
 
-/** Takes a committee's vault key. No version of the protocol decrees an audit key yet, so that is the identity. */
-export const vaultOf = (key: Bytes): Vault => ({ X: parsePoint(key) ?? IDENTITY, S: IDENTITY });
+/** Takes the vault key, and the audit key of the trades' epoch if that has one. */
+export function vaultOf(key: Bytes, auditKey: Bytes | undefined): Vault {
+  const S = auditKey ? parsePoint(auditKey) : IDENTITY;
+  ensure(S, "bad_committee", "the audit key is not a point");
+  return { X: parsePoint(key) ?? IDENTITY, S };
+}
 
 const xor = (a: Bytes, b: Bytes) => a.map((byte, k) => byte ^ b[k]);
 const leaf = (seat: number, digest: Bytes, piece: Bytes) => H("leaf", u8(seat), digest, piece);
@@ -173,13 +177,19 @@ function openFirstForm(scope: Scope, { X }: Vault, m: Commitment, shared: Bytes,
  * Like split, but it opens the result as a reader would, and tries once more if that fails. Dealers cannot see that
  * a split is junk, so one that this machine miscomputed would get a receipt and use up the trade's ID.
  */
-export function checkedSplit(scope: Scope, roster: number, vaultKey: Bytes, deliveryKeys: Bytes[], draft: Draft): Bytes {
+export function checkedSplit(
+  scope: Scope,
+  roster: number,
+  keys: [vault: Bytes, audit: Bytes | undefined],
+  deliveryKeys: Bytes[],
+  draft: Draft,
+): Bytes {
   for (let tries = 1; ; tries++) {
-    const encoded = split(scope, roster, vaultOf(vaultKey), deliveryKeys, draft);
+    const encoded = split(scope, roster, vaultOf(...keys), deliveryKeys, draft);
     const d = new Decoder(encoded);
     const [, , named] = [d.u8(), d.u64(), d.u64()];
     const [commitment, , , , C] = [readCommitment(d, { keyed: true, roster: named }), d.hash(), d.hash(), d.list(64, d.hash), d.bytes()];
-    const vault = vaultOf(vaultKey); // decoded again, so that a fault in the first copy shows
+    const vault = vaultOf(...keys); // decoded again, so that a fault in the first copy shows
     if (openWith(draft.u, scope, vault, commitment, times(draft.r, vault.X), C)?.trade) return encoded;
     ensure(
       tries < 2,

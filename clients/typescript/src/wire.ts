@@ -30,6 +30,9 @@ export function copyOf(given: Bytes, what: string, code = "malformed"): Bytes {
   return Uint8Array.from(given);
 }
 
+/** These end a call at once, so they must rest on a proof and never on a gateway's word. */
+export const FINAL_CODES = ["too_old", "no_audit_key"];
+
 /** Runs a check of outside input, and gives one code to every way in which it fails. Only too_old stays, as it finds no fault. */
 export function checking<T>(code: string, check: () => T): T {
   try {

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { type Commitment, FIRST_FORM, tradeId } from "../src/commitment.js";
 import { type Draft, draftIn, newDraft, parseDraft } from "../src/draft.js";
 import { decodeRows, encodeRows } from "../src/erasure.js";
-import { G, parsePoint, parseScalar, scalarBytes, times } from "../src/group.js";
+import { G, parseScalar, scalarBytes, times } from "../src/group.js";
 import { Keys, Role } from "../src/keys.js";
 import { checkShare, deal, open, split, vaultOf } from "../src/share.js";
 import { type Bytes, Decoder, hex, unhex } from "../src/wire.js";
@@ -13,7 +13,7 @@ import { scopeOf, vectors } from "./vectors.js";
 
 const keysOf = (v: { author_seed: string; counterparty_seed: string }) =>
   [v.author_seed, v.counterparty_seed].map((seed) => new Keys(unhex(seed)));
-const keyedVault = (v: { vault: string; audit: string }) => ({ ...vaultOf(unhex(v.vault)), S: parsePoint(unhex(v.audit))! });
+const keyedVault = (v: { vault: string; audit: string }) => vaultOf(unhex(v.vault), unhex(v.audit));
 const scalar = (digits: string) => parseScalar(unhex(digits))!;
 
 /** Rebuilds a ciphertext from the last seats' pieces, and requires that it gives them all. */
@@ -125,10 +125,19 @@ for (const v of vectors("crypto/share", "keyed-openings")) {
 
 for (const v of vectors("crypto/share", "openings")) {
   test(`opening of the first form: ${v.name}`, () => {
-    const [vault, anyone] = [vaultOf(unhex(v.vault)), { role: Role.Auditor, secret: 0n }];
+    const [vault, anyone] = [vaultOf(unhex(v.vault), undefined), { role: Role.Auditor, secret: 0n }];
     for (const shared of [times(scalar(v.secret), vault.X), unhex(v.shared)]) {
       const trade = open(scopeOf(v.scope), vault, commitmentOf(v.commitment), shared, unhex(v.ciphertext), anyone)?.trade;
       assert.equal(trade && hex(trade.body), v.code ? undefined : v.body);
     }
+  });
+}
+
+for (const v of vectors("crypto/share", "boxes")) {
+  test(`box: ${v.name}`, () => {
+    const keys = new Keys(unhex(v.seed));
+    const box = { auditKey: unhex(v.audit_key), grantee: unhex(v.grantee), sealed: unhex(v.box) };
+    assert.equal(hex(keys.grantKey), v.grantee);
+    assert.equal(keys.openBox(box.auditKey, [box]), v.opens ? scalar(v.secret) : undefined);
   });
 }

@@ -47,6 +47,7 @@ const (
 	UnknownID       Code = "unknown_id"      // no saved trade has this ID
 	UnknownMember   Code = "unknown_member"  // not on the roster
 	NotAuthorized   Code = "not_authorized"  // neither a reader of the trade nor covered by a grant
+	NoAuditKey      Code = "no_audit_key"    // a grant covers the trade, but carries no good copy of the audit key of its epoch
 	Unconfirmed     Code = "unconfirmed"     // too few dealers answer to rule out a new grant or a later block
 	GrantExtended   Code = "grant_extended"  // a new grant covers a position that a stream has gone past
 	StaleEpoch      Code = "stale_epoch"     // made for a committee that no longer sits
@@ -79,10 +80,10 @@ func (c Code) After(wait time.Duration, format string, args ...any) error {
 	return &Error{Code: c, Message: fmt.Sprintf(format, args...), RetryAfter: wait}
 }
 
-// Received returns the Error that another process sent, made safe to show. TooOld becomes
-// Unavailable, because it stops whoever sees it, and so must never rest on another's word.
+// Received returns the Error that another process sent, made safe to show. TooOld and NoAuditKey become
+// Unavailable, because they stop whoever sees them, and so must never rest on another's word.
 func Received(code, message string, wait time.Duration) error {
-	if Code(Sanitize(code)) == TooOld {
+	if c := Code(Sanitize(code)); c == TooOld || c == NoAuditKey {
 		code = string(Unavailable)
 	}
 	return &Error{Code: Code(Sanitize(code)), Message: Sanitize(message), RetryAfter: wait}

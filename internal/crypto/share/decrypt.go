@@ -13,7 +13,7 @@ import (
 
 var (
 	errWrongShares = code.BadShare.Errorf("the key shares do not give the trade's secret")
-	errNoAuditKey  = code.NotAuthorized.Errorf("it takes a party's key or the audit key of its epoch to open the trade")
+	errNoAuditKey  = code.NoAuditKey.Errorf("it takes a party's key or the audit key of its epoch to open the trade")
 )
 
 // confirm reports of each candidate whether it is the r of its attempt, and sets vaulted where it is.

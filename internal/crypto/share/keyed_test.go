@@ -112,7 +112,7 @@ func (w audited) save(honest *share.Draft, by cheat) *saved {
 
 // attempts returns those of each reader that the trade admits, on both roads and at the point to which liars could steer it.
 func (w audited) attempts(s *saved) (attempts []share.Attempt) {
-	recipients := []share.Recipient{share.AuditRecipient(w.secret)}
+	recipients := []share.Recipient{share.AuditSecretOf(w.secret).Recipient()}
 	for _, party := range []*share.Keys{w.Author, w.Counterparty} {
 		if key, ok := party.ReaderKey(&s.Commitment); ok {
 			recipients = append(recipients, party.Recipient(&s.Commitment, &key))
@@ -266,12 +266,12 @@ func TestAKeyedCommitmentVouchesForOneCiphertext(t *testing.T) {
 func TestABodyTakesTheDealersAndAReader(t *testing.T) {
 	w := withAuditKey(t, 7, 17)
 	s := w.save(w.Draft(t, 10), cheat{})
-	if _, err := w.Opener.ByKeyShares(w.Scope, &s.Commitment, &s.r, s.ciphertext); !errors.Is(err, code.NotAuthorized) {
+	if _, err := w.Opener.ByKeyShares(w.Scope, &s.Commitment, &s.r, s.ciphertext); !errors.Is(err, code.NoAuditKey) {
 		t.Errorf("with r alone: %v", err)
 	}
 	for _, known := range []group.Scalar{{}, s.r, w.VaultSecret} { // to a bad committee
 		opener, _ := share.NewOpener(w.Vault, sharetest.Public(known))
-		attempts := []share.Attempt{{Commitment: &s.Commitment, Ciphertext: s.ciphertext, Secret: &s.r, Recipient: share.AuditRecipient(known)}}
+		attempts := []share.Attempt{{Commitment: &s.Commitment, Ciphertext: s.ciphertext, Secret: &s.r, Recipient: share.AuditSecretOf(known).Recipient()}}
 		if opener.OpenEach(w.Scope, attempts); attempts[0].Trade != nil || attempts[0].Vouched {
 			t.Error("the dealers alone decrypt it")
 		}

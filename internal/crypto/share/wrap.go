@@ -41,10 +41,8 @@ type Recipient struct {
 	public  group.Encoded // of the audit key
 }
 
-// AuditRecipient returns the holder of the audit key with this secret.
-func AuditRecipient(secret group.Scalar) Recipient {
-	return Recipient{secret: &secret, public: public(&secret)}
-}
+// IsParty reports whether r opens the wrap of the author or the counterparty.
+func (r *Recipient) IsParty() bool { return r.isParty }
 
 // Recipient returns the member as a reader of a trade, given the one-time key that ReaderKey found for it.
 // Only a key that the commitment admits may blame the author for a wrap that it cannot open.

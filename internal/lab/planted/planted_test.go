@@ -83,7 +83,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	passes(t, "trial", `
 		receipts_verified_offline seals_verified certificates_verified acks_on_disk_at_a_restart stored_shares_valid
 		logs logs_on_disk trades_in_real_time_order resends cheats_saved lookups_after_a_receipt reads strangers_refused settled settled_again
-		reread_by_vault reread_by_key_shares trades_attacked key_shares_unsealed control_opened_by_key_shares control_opened_by_vault
+		reread_by_vault reread_by_key_shares trades_attacked key_shares_unsealed control_opened_by_key_shares control_opened_by_vault bad_committee_kept_out
 		disk_bytes_searched log_bytes_searched traffic_bytes_searched trades_compared_with_their_members_others
 		retired_dealers_disks erasures_timed absences_proven ends_proven node_keys_current replaced_node_keys_searched_for`)
 	for _, b := range bugs {

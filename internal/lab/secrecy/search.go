@@ -158,19 +158,22 @@ func (r *Run) secretsOf(s *check.Suspect, replaced map[sign.PublicKey]bool) map[
 // traitors have. None of it may lie in the clear even at the dealer that it is for.
 func (r *Run) addTrades(n *needles[*find], x *group.Scalar) {
 	addScalars(n, &find{what: "the vault key"}, *x)
-	opener, err := share.NewOpener(r.Order.Committees[1].Vault[0], r.Order.Committees[1].AuditKey())
-	if err != nil {
-		return
+	for _, secret := range r.AuditKeys {
+		addScalars(n, &find{what: "an audit key"}, secret.Scalar())
 	}
 	key, keyShare, vaultShare := &find{what: "a trade's key"}, &find{what: "a key share"}, &find{what: "a trade's vault share"}
 	text := &find{what: "a trade's text"}
 	var points []group.Point
 	add := func(epoch uint64, c *share.Commitment, ciphertext []byte) {
 		shared := times(x, c.R)
-		trade, secret, err := opener.ByVault(r.Order.Scope(epoch), c, shared, ciphertext)
-		if err != nil {
+		if epoch == 0 || epoch >= uint64(len(r.Order.Committees)) {
+			return // a split that was overheard can name any epoch
+		}
+		opened := r.open(epoch, share.Attempt{Commitment: c, Ciphertext: ciphertext, Shared: shared})
+		if opened.Err != nil {
 			return
 		}
+		trade, secret := opened.Trade, *opened.Secret
 		n.add(shared[:], key)
 		addScalars(n, key, secret, trade.Secret)
 		if trade.Form == share.KeyedForm {

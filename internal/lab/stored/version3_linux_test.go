@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/ops/devnet"
 	genesisfile "tidewater.example/sealed/internal/protocol/genesis"
@@ -66,6 +67,7 @@ func TestALedgerOfFormatVersion3OpensWhole(t *testing.T) {
 		resumeAgent(t, 30)
 
 		// The ledger had 29 trades and the agent's queue two, so no retry has saved another.
+		setAuditKey(t)
 		run(t, "sealed", "dev", "handover", "--dir", "run")
 		check(t, os.WriteFile("unsent", []byte("unsent"), 0o600))
 		trades = append(trades, save(t, "m4", "m0", "unsent", "unsent", 32), save(t, "m5", "m2", "new", "trades/3.body", 33))
@@ -74,6 +76,29 @@ func TestALedgerOfFormatVersion3OpensWhole(t *testing.T) {
 		resumeShards(t)
 		auditEachNode(t)
 	})
+}
+
+// setAuditKey follows the runbook for a ledger that has no audit key, and waits until the key is in force.
+func setAuditKey(t *testing.T) {
+	status := func() string {
+		out, _, _ := try("sealed", "status", genesis) // it fails during a handover
+		return out
+	}
+	await := func(text string) {
+		for deadline := time.Now().Add(2 * time.Minute); !strings.Contains(status(), text); time.Sleep(200 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the status never said %q:\n%s", text, status())
+			}
+		}
+	}
+	await("none: a third of any one committee can open every trade")
+	key := strings.TrimSpace(run(t, "sealed", "authority", "audit-key", "new", "--out", "run/authority/audit.key"))
+	run(t, "sealed", "authority", "propose", "set-audit-key", genesis, "--out", "audit.json", key)
+	for _, holder := range []string{"key0", "key1"} {
+		run(t, "sealed", "authority", "sign", genesis, "--key", "run/authority/"+holder, "audit.json")
+	}
+	run(t, "sealed", "authority", "apply", genesis, "audit.json")
+	await(key + ", from epoch")
 }
 
 func TestThePinsOfFormatVersion3AreRead(t *testing.T) {

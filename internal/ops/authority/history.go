@@ -32,6 +32,7 @@ type Record struct {
 
 	// Each act has a few of these.
 	Grants    []genesis.Grant     `json:"grants,omitempty"`
+	AuditKeys []group.Encoded     `json:"audit_keys,omitempty"`
 	Revoked   group.Encoded       `json:"revoked,omitzero"`
 	Authority genesis.Authority   `json:"authority,omitzero"`
 	Old       sign.PublicKey      `json:"old,omitzero"`
@@ -57,7 +58,7 @@ func History(ctx context.Context, o *status.Observer, s *status.Survey, progress
 		return nil, err
 	}
 	g := o.Genesis
-	records = append(records, Record{Act: Founding, Position: 1, Grants: g.Grants, Authority: g.Authority, Gateways: g.Gateways})
+	records = append(records, Record{Act: Founding, Position: 1, Grants: g.Grants, AuditKeys: g.AuditKeys, Authority: g.Authority, Gateways: g.Gateways})
 	slices.Reverse(records)
 	return records, nil
 }
@@ -78,6 +79,8 @@ func recordOf(d status.Ordered) Record {
 	switch d.Act {
 	case ledger.IssueGrant:
 		r.Grants = []genesis.Grant{d.Grant}
+	case ledger.SetAuditKey:
+		r.AuditKeys = []group.Encoded{d.AuditKey}
 	case ledger.RevokeGrant:
 		r.Revoked = d.Grant.Key
 	case ledger.AdmitGateway:
@@ -99,6 +102,9 @@ func (r Record) String() string {
 	}
 	for _, grant := range r.Grants {
 		line("%v", grant)
+	}
+	for _, key := range r.AuditKeys {
+		line("audit key %s", genesis.AuditKey.Format(key))
 	}
 	for _, gateway := range r.Gateways {
 		line("gateway %v", gateway)

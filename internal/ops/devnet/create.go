@@ -192,6 +192,9 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err := errors.Join(c.makeAuthority(), c.makeSeed()); err != nil {
 		return err
 	}
+	if err := c.makeAuditKey(); err != nil {
+		return err
+	}
 	g.DrawAlone("devnet")
 	if err := g.Check(); err != nil {
 		return err

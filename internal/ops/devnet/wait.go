@@ -214,6 +214,9 @@ func (c *Cluster) Decree(ctx context.Context, decree ledger.Decree) (err error) 
 	if err != nil {
 		return err
 	}
+	if err := c.AddBoxes(&decree, &proof.Record.Registry); err != nil {
+		return err
+	}
 	decree.Endorsements = endorse(holders, decree.Digest(c.Genesis.ID()))
 	if !c.post(ctx, &ledger.Note{Decree: &decree}) {
 		return errors.New("no gateway takes the authority's decree")

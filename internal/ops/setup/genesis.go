@@ -156,6 +156,7 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 	for _, grant := range g.Grants {
 		fmt.Fprintf(w, "grant\t%v\n", grant)
 	}
+	reviewAudit(w, g)
 	for _, gateway := range g.Gateways {
 		fmt.Fprintf(w, "gateway\t%v\n", gateway)
 	}

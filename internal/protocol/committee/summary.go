@@ -71,7 +71,7 @@ func (s *Summary) Code(c *wire.Codec) {
 }
 
 // codeKeys codes the list of shared keys: a vault key for each era, with the first birth
-// of its trades; the chain key; and the next chain key, or nothing. Version 1 of the protocol
+// of its trades; the audit keys, if any; the chain key; and the next chain key, or nothing. Version 1 of the protocol
 // has one era, which begins at 0, and never replaces the chain key. Epoch 0 has no keys.
 func (c *Committee) codeKeys(w *wire.Codec, limit int) {
 	eras := min(len(c.Vault), 1)
@@ -84,6 +84,7 @@ func (c *Committee) codeKeys(w *wire.Codec, limit int) {
 			w.Fail("the first era has no key, or does not begin at 0")
 		}
 	}
+	c.codeAuditEras(w)
 	wire.List(w, &c.Draw, limit)
 	wire.List(w, new([]group.Encoded), 0)
 }

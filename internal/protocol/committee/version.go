@@ -2,7 +2,6 @@ package committee
 
 import (
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 )
 
@@ -33,10 +32,6 @@ func FormIn(version uint32) share.Form {
 	}
 	return share.KeyedForm
 }
-
-// AuditKey returns the key for which the epoch's trades have their third wrap. No decree sets one in
-// version 4, so it is the identity, and a threshold of dealers is all that it takes to open that wrap.
-func (c *Committee) AuditKey() group.Encoded { return group.Encoded{} }
 
 // NodeVersion is the highest version that this build supports, whether or not committees bear it.
 const NodeVersion = max(Version, UrgentVersion)

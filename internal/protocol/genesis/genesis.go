@@ -140,6 +140,8 @@ func (g *Genesis) check() error {
 		return fmt.Errorf("name: give the ledger a name of 1 to %d bytes", committee.MaxText)
 	case g.RoundSeconds < 1 || g.RoundSeconds > uint64(MaxRound/time.Second):
 		return fmt.Errorf("round_seconds: is %d; choose from a second to a year, such as 900", g.RoundSeconds)
+	case len(g.AuditKeys) > 0 && foundingProtocol[g.Version] < committee.KeyedVersion:
+		return fmt.Errorf("audit_keys: a genesis of version %d has none; assemble it with this build", g.Version)
 	case !g.numbersFit():
 		return errors.New("authority, grants: a number is negative, or not below 2^53; give a smaller one, or 0 for a grant with no end")
 	}

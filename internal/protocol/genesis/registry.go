@@ -27,6 +27,11 @@ type Registry struct {
 	Gateways []Gateway          `json:"gateways"`
 	Grants   []Grant            `json:"grants"`
 	Sites    Sites              `json:"sites,omitempty"`
+
+	// AuditKeys has an entry for each time that the audit key was set. Committees say from which epoch each counts.
+	AuditKeys []group.Encoded `json:"audit_keys,omitempty"`
+	// Boxes has the secret of each audit key for the key of each grant, in the order of EmptyBoxes.
+	Boxes []Box `json:"boxes,omitempty"`
 }
 
 // A Gateway stands between members and nodes.
@@ -97,6 +102,7 @@ func (r *Registry) Granted(key group.Encoded, position uint64) bool {
 // Clone returns a copy that shares nothing with r.
 func (r *Registry) Clone() *Registry {
 	c := &Registry{Gateways: slices.Clone(r.Gateways), Grants: slices.Clone(r.Grants), Sites: slices.Clone(r.Sites)}
+	c.AuditKeys, c.Boxes = slices.Clone(r.AuditKeys), slices.Clone(r.Boxes)
 	for _, pool := range r.Pools {
 		c.Pools = append(c.Pools, slices.Clone(pool))
 	}
@@ -147,7 +153,7 @@ func (r *Registry) Check() error {
 			return fmt.Errorf("grants[%d].to: lies before from; give a later position, or 0 for no end", i)
 		}
 	}
-	return nil
+	return r.checkAudit()
 }
 
 // A roll holds the names, addresses and keys that are in use.
@@ -178,6 +184,7 @@ func (r *Registry) Code(c *wire.Codec) {
 	(*Pools)(&r.Pools).Code(c)
 	r.Sites.CodeAsExtension(c)
 	wire.List(c, &r.Gateways, MaxGateways)
+	r.codeAudit(c)
 	wire.List(c, &r.Grants, MaxGrants)
 }
 

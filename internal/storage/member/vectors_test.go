@@ -236,6 +236,20 @@ func TestGenesisVectors(t *testing.T) {
 	changed("an address with two colons", "gateways[0].address", func(g *document) { g.Gateways[0].Address = "::1:1" })
 	changed("a grant to the identity", "grants[0].key", func(g *document) { g.Grants[0] = genesis.Grant{} })
 	changed("a grant that ends before it begins", "grants[0].to", func(g *document) { g.Grants[0].From, g.Grants[0].To = 2, 1 })
+	audited := func(name, rejection string, change func(*document)) {
+		changed(name, rejection, func(g *document) {
+			g.Version, g.Grants = 5, append(g.Grants, g.Grants[0])
+			g.SetAuditKey(share.AuditSecretOf(group.ScalarOf(17)))
+			change(g)
+			draw(g)
+		})
+	}
+	audited("an audit key", "", func(*document) {})
+	audited("an audit key before the keyed form", "audit_keys", func(g *document) { g.Version = 4 })
+	audited("the identity as the audit key", "audit_keys[0]", func(g *document) { g.AuditKeys[0] = group.Encoded{} })
+	audited("a grant with no box", "boxes", func(g *document) { g.Boxes = nil })
+	audited("a box with no grant", "boxes", func(g *document) { g.Grants = []genesis.Grant{} })
+	audited("a box with no audit key", "boxes", func(g *document) { g.AuditKeys = nil })
 	changed("too few founding keys", "founding_keys", func(g *document) { g.FoundingKeys = g.FoundingKeys[:3] })
 	changed("an identity as a founding key", "founding_keys[0][0]", func(g *document) { g.FoundingKeys[0][0] = g.Pools[0][0].Key })
 	changed("no contributor", "contributors", func(g *document) { g.Contributors = nil })

@@ -52,6 +52,9 @@ type World struct {
 	Protocol   uint32             // the version of the committees that Handover makes, if it is to rise
 	Succession genesis.Succession // whose mandate those committees hold
 
+	// AuditKeys has the secrets with which decrees fill their boxes. A World of the keyed form is founded with one.
+	AuditKeys []*share.AuditSecret
+
 	Genesis  *genesis.Genesis
 	Verifier *ledger.Verifier
 	Size     quorum.Size
@@ -132,9 +135,14 @@ func found(t testing.TB, n quorum.Size, format int) *World {
 		g.FoundingKeys = append(g.FoundingKeys, []sign.PublicKey{founders.signers[seat].Public()})
 		g.Pools = append(g.Pools, []committee.Node{{Name: name, Operator: name, Address: name + ":1", Key: key.Public(), OperatorKey: key.Public()}})
 	}
+	var auditKeys []*share.AuditSecret
+	if format == genesis.Version {
+		auditKeys = append(auditKeys, share.NewAuditSecret())
+		g.SetAuditKey(auditKeys[0])
+	}
 	g.DrawAlone("test")
 	w := &World{
-		Genesis: g, Verifier: ledger.NewVerifier(g), Size: n, t: t, vault: group.RandomScalar(crand.Reader),
+		AuditKeys: auditKeys, Genesis: g, Verifier: ledger.NewVerifier(g), Size: n, t: t, vault: group.RandomScalar(crand.Reader),
 		epochs: []*epoch{founders}, chain: ledger.NewChain(g), saved: make(map[share.ID]place), rand: rand.New(rand.NewPCG(1, 2)),
 	}
 	w.record.Store(ledger.NewState(g).RegistryRecord().WithoutPools())
@@ -169,7 +177,7 @@ func (w *World) HandoverAgo(age time.Duration) {
 	next := &committee.Committee{
 		Version: max(w.Protocol, w.chain.Committee.Version), Epoch: number, Round: number, First: w.chain.Tip.Height + 2,
 		Vault: vault.Commit(f), Draw: vault.Commit(f), // one key serves as both
-		Mandate: w.Succession.Mandate(w.chain.Ledger),
+		Mandate: w.Succession.Mandate(w.chain.Ledger), AuditEras: w.chain.Committee.NextAuditEras(w.record.Load().AuditKeys),
 	}
 	for _, pool := range w.Genesis.Pools {
 		signer, y := sign.NewKey(), group.RandomScalar(crand.Reader)
@@ -397,14 +405,40 @@ func (w *World) GrantSpan(who *share.Keys, from, to uint64) {
 	w.Decree(&ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: from, To: to}})
 }
 
-// Decree orders a decree, which needs no endorsements here.
+// SetAuditKey decrees a new audit key, which the next Handover brings in.
+func (w *World) SetAuditKey() {
+	secret := share.NewAuditSecret()
+	w.mu.Lock()
+	w.AuditKeys = append(w.AuditKeys, secret)
+	w.mu.Unlock()
+	w.Decree(&ledger.Decree{Act: ledger.SetAuditKey, AuditKey: secret.Public()})
+}
+
+// AuditSecret implements read.Source, for a reader that has all of AuditKeys.
+func (w *World) AuditSecret(_ context.Context, key group.Encoded) (*share.AuditSecret, error) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	for _, secret := range w.AuditKeys {
+		if secret.Public() == key {
+			return secret, nil
+		}
+	}
+	return nil, code.NoAuditKey.Errorf("the world has lost that audit key")
+}
+
+// Decree orders a decree, which needs no endorsements here. Unless it has boxes, it gets those that are due.
 func (w *World) Decree(d *ledger.Decree) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	record := *w.record.Load()
 	record.Decrees++
 	d.Number, record.Grants = record.Decrees, slices.Clone(record.Grants)
+	if d.Boxes == nil {
+		d.Boxes = genesis.FillBoxes(d.BoxesDue(&record.Registry), w.AuditKeys...)
+	}
 	switch d.Act {
+	case ledger.SetAuditKey:
+		record.AuditKeys = append(slices.Clip(record.AuditKeys), d.AuditKey)
 	case ledger.IssueGrant:
 		record.Grants = append(record.Grants, d.Grant)
 	case ledger.WriteOff:
@@ -412,6 +446,7 @@ func (w *World) Decree(d *ledger.Decree) {
 	case ledger.RevokeGrant:
 		record.Grants = slices.DeleteFunc(record.Grants, func(g genesis.Grant) bool { return g.Key == d.Grant.Key })
 	}
+	record.PutBoxes(d.Boxes)
 	w.record.Store(&record)
 	w.append(&Block{Block: &ledger.Block{Body: ledger.Body{Notes: []ledger.Note{{Decree: d}}}}})
 }

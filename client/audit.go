@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
+)
+
+// An AuditSecret is the secret of one of the ledger's audit keys.
+type AuditSecret = share.AuditSecret
+
+// An auditKeyring holds the audit keys that a member has taken from the boxes of its grant.
+type auditKeyring struct {
+	secrets sync.Map // by public key
+}
+
+// open returns the secret of an audit key if the keyring has it, or r has a good box of it.
+func (k *auditKeyring) open(keys *Keys, r *genesis.Registry, key group.Encoded) (*AuditSecret, bool) {
+	if known, ok := k.secrets.Load(key); ok {
+		return known.(*AuditSecret), true
+	}
+	secret, ok := r.OpenBox(keys, key)
+	if ok {
+		k.secrets.Store(key, secret)
+	}
+	return secret, ok
+}
+
+// AuditSecret returns the secret of an audit key from the member's box. A secret proves itself, so any registry
+// that has a good box will do. Only the registry of a proven tip shows that there is none, since a gateway can hide a decree.
+func (r *relay) AuditSecret(ctx context.Context, key group.Encoded) (*AuditSecret, error) {
+	m := r.member
+	if secret, ok := m.audit.open(m.keys, &m.ledger.genesis.Registry, key); ok {
+		return secret, nil
+	}
+	record, _, err := m.registry(ctx, r.gateway, new(ledger.Header))
+	if err != nil {
+		return nil, err
+	}
+	if secret, ok := m.audit.open(m.keys, &record.Registry, key); ok {
+		return secret, nil
+	}
+	record, err = m.currentRegistry(ctx, r.gateway)
+	if err != nil {
+		return nil, err
+	}
+	if secret, ok := m.audit.open(m.keys, &record.Registry, key); ok {
+		return secret, nil
+	}
+	if !m.holdsGrant(&record.Registry) {
+		return nil, code.Unconfirmed.After(m.ledger.options.Patience/4, "some dealers have yet to hear that the member's grants are revoked")
+	}
+	return nil, code.NoAuditKey.Errorf("this member's grant carries no good copy of audit key %s, and without it no trade that was saved under that key opens; "+
+		"have the authority issue the grant again with that key at hand", genesis.AuditKey.Format(key))
+}
+
+func (m *Member) holdsGrant(r *genesis.Registry) bool {
+	_, key := m.keys.GrantKey()
+	return slices.ContainsFunc(r.Grants, func(g Grant) bool { return g.Key == key })
+}
+
+// AuditSecrets returns the audit keys that the member's grant carries, oldest first, and the public halves of
+// those that it lacks. It is for giving the authority back a key that it has lost: reading does not need it.
+// It goes by a tip that is proven during the call. For a member with no grant the error is ErrNotAuthorized.
+func (m *Member) AuditSecrets(ctx context.Context) (held []*AuditSecret, lacking [][32]byte, err error) {
+	record, err := withQuorum(ctx, m, m.currentRegistry)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !m.holdsGrant(&record.Registry) {
+		return nil, nil, code.NotAuthorized.Errorf("this member holds no grant, and only a grant carries the audit keys")
+	}
+	for i, key := range record.AuditKeys {
+		if slices.Contains(record.AuditKeys[:i], key) {
+			continue
+		}
+		if secret, ok := record.OpenBox(m.keys, key); ok {
+			held = append(held, secret)
+		} else {
+			lacking = append(lacking, key)
+		}
+	}
+	return held, lacking, nil
+}
