@@ -107,7 +107,7 @@ func CheckSites(before, after *genesis.Registry, acceptCrowded bool) error {
 		return nil
 	}
 	nodes := len(slices.Concat(after.Pools...))
-	remedy := fmt.Sprintf("spread the nodes over four sites or more, with at most %d of the %d at any one", n.Faulty()*(nodes/int(n)), nodes)
+	remedy := fmt.Sprintf("spread the nodes over four sites or more, with at most %d of the %d at any one, and each operator's over few", n.Faulty()*(nodes/int(n)), nodes)
 	if len(before.Pools) > 0 {
 		remedy = "choose pools in which that site has nodes already, which `sealed status` shows, or run the new nodes at another site"
 	}
@@ -160,8 +160,11 @@ func SiteNotices(before, after *genesis.Registry) (notices []string) {
 		return nil
 	}
 	if fresh := newSites(before, after); len(fresh) > 0 {
-		notices = append(notices, fmt.Sprintf("The sites are %s, of which these are new: %s. Each name counts as a place that fails alone, so be sure that no place has two.",
-			strings.Join(after.Sites.Names(), ", "), strings.Join(fresh, ", ")))
+		named := "These sites are new: " + strings.Join(fresh, ", ")
+		if known := before.Sites.Names(); len(known) > 0 {
+			named += ". The ledger knows these already: " + strings.Join(known, ", ")
+		}
+		notices = append(notices, named+". Each name counts as a place that fails alone, so be sure that no place has two.")
 	}
 	for _, s := range Spreads(after) {
 		if s.SeatsAtMost > after.Size().Faulty() {
