@@ -41,6 +41,20 @@ func (m *Member) Handover(ctx context.Context, epoch uint64) (push.Handover, err
 	return push.NewHandover(c, founders), nil
 }
 
+// ResolveAtEnd is Resolve and End, by one proof of the tip.
+func (m *Member) ResolveAtEnd(ctx context.Context, name string) (_ Address, end uint64, _ error) {
+	proves := m.ledger.followsRoster()
+	address, err := m.Resolve(ctx, name)
+	if err != nil {
+		return Address{}, 0, err
+	}
+	if proves {
+		return address, m.ledger.newest.Load().End(), nil
+	}
+	end, err = m.End(ctx)
+	return address, end, err
+}
+
 // prove gives a proof to each trade of an entry that was read.
 func (l *Ledger) prove(b *block, entry int, verdicts []verdict) {
 	var prover *push.Prover
@@ -70,8 +84,13 @@ type PushReader struct {
 	scope    share.Scope
 }
 
-// NewPushReader returns a reader whose chain begins with a summary that Trusted has returned, or with none if that is zero.
-func (m *Member) NewPushReader(trusted committee.Summary) *PushReader {
+// NewPushReader returns a reader of the trades after a position. Its chain begins with a summary that Trusted has returned
+// there. If that is zero, it begins with the Ledger's latest committee, unless trades after the position may be older than that.
+func (m *Member) NewPushReader(after uint64, trusted committee.Summary) *PushReader {
+	latest := m.ledger.verifier.LatestProven().Proof
+	if trusted.Epoch == 0 && latest != nil && latest.Last().Header.End()-1 <= after {
+		trusted = latest.Last().Next
+	}
 	return &PushReader{member: m, trusted: trusted}
 }
 

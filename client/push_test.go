@@ -43,7 +43,7 @@ func (g *grid) counted(keys *client.Keys) (*client.Member, *atomic.Int64) {
 }
 
 func (g *grid) pushReader(m *client.Member, epoch uint64) *client.PushReader {
-	r := m.NewPushReader(committee.Summary{})
+	r := m.NewPushReader(0, committee.Summary{})
 	g.must(r.Committee(within(g.t, ample), g.handoverTo(epoch).Committee))
 	return r
 }
@@ -120,12 +120,12 @@ func TestAPushReaderFollowsOldCommitteesWithNoCall(t *testing.T) {
 	passed, needed := g.handoverTo(left.Epoch+1), g.handoverTo(left.Epoch+2)
 
 	m, calls := g.counted(readtest.Counterparty)
-	r := m.NewPushReader(left)
+	r := m.NewPushReader(0, left)
 	g.must(r.Step(passed.Step), r.Committee(within(t, ample), needed.Committee))
 	if got, err := r.Open(proofs); err != nil || !reflect.DeepEqual(got, want) || calls.Load() != 0 {
 		t.Errorf("the reader gets %v and %v, with %d calls", got, err, calls.Load())
 	}
-	if r := m.NewPushReader(left); !errors.Is(r.Step(needed.Step), code.BadInbox) {
+	if r := m.NewPushReader(0, left); !errors.Is(r.Step(needed.Step), code.BadInbox) {
 		t.Error("a step that leaves out an epoch is taken")
 	}
 	if r := g.pushReader(m, left.Epoch+1); calls.Load() == 0 {

@@ -47,6 +47,19 @@ type Details struct {
 	Ends   bool   `json:"ends,omitempty"`
 }
 
+// TermsOn returns the terms of details that have been kept as JSON, if they are still those of the deal that they name on that ledger.
+// A member can so cancel a deal that it has heard of, without reading its trade.
+func (d *Details) TermsOn(l *client.Ledger) (*Terms, error) {
+	if d == nil || d.Terms == nil {
+		return nil, client.ErrMalformed.Errorf("that holds no deal's terms; give a deal as the inbox has it")
+	}
+	encoded, err := d.encode()
+	if err != nil || newID(l.ID(), d.Expires, encoded) != d.ID {
+		return nil, client.ErrMalformed.Errorf("the terms are not those of deal %v on this ledger; give the deal as the inbox has it", d.ID)
+	}
+	return d.Terms, nil
+}
+
 // NewRecord returns the record of a trade with its verdict.
 func NewRecord(t *client.Trade, v Verdict) Record {
 	r := Record{

@@ -1,8 +1,11 @@
 // Package office is the client of a settlement office, which follows the ledger into a database.
 //
-// Call [Open] with a member and its profile, then [Client.Inbox] or [Client.Statement]. Each call first has a quorum of
-// dealers say where the ledger ends, and gets an answer for every trade up to there or an error. A call asks the office
-// once, so after client.ErrUnavailable it is for the caller to try again. This package links no database driver.
+// Call [Open] with a member and its profile. [Client.Watch] then gives the member's trades as they are saved, each verified
+// with no call to a gateway, and fails over between offices by itself.
+//
+// [Client.Inbox] and [Client.Statement] first have a quorum of dealers say where the ledger ends, and get an answer for
+// every trade up to there or an error. They ask each office at most once, so after client.ErrUnavailable it is for the
+// caller to try again. This package links no database driver.
 package office
 
 import (
@@ -14,30 +17,16 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
-	"tidewater.example/sealed/internal/storage/config"
 )
 
-// ContactFile is the file of a profile that holds a Contact.
-const ContactFile = "office.toml"
-
-// A Contact says how to reach an office. The address is not trusted: the
-// server there must prove the key that the member has under the roster in force.
-type Contact struct {
-	Address string `toml:"address"` // host:port
-	Member  string `toml:"member"`  // who runs it; the default is deal.Office
-}
-
-// A Client is one member's way to an office. It is safe for concurrent use.
+// A Client is one member's way to the offices. It is safe for concurrent use.
 type Client struct {
 	// Wait is how long a call waits for an office that is behind the ledger, or silent. It starts at 30 seconds.
 	Wait time.Duration
@@ -46,34 +35,24 @@ type Client struct {
 	// Dial, unless nil, opens each connection in place of TCP, for instance through a proxy. The office's key is still checked.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
-	member  *client.Member
-	contact Contact
+	member   *client.Member
+	contacts []Contact // in the order in which they are tried
 
 	disclosing *sync.Mutex // an inbox checks many trades at once, and an office takes few calls of one member
 }
 
-// New returns a client. It makes no connection yet.
-func New(m *client.Member, contact Contact) *Client {
-	contact.Member = cmp.Or(contact.Member, deal.Office)
-	return &Client{Wait: 30 * time.Second, member: m, contact: contact, disclosing: new(sync.Mutex)}
+// New returns a client of one or more offices. It makes no connection yet.
+func New(m *client.Member, contact Contact, others ...Contact) *Client {
+	card, _ := m.Ledger().Roster().ByKey(m.Address().Sign)
+	contacts := rank(append([]Contact{contact}, others...), cmp.Or(card.Name, m.Address().Sign.String()))
+	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, disclosing: new(sync.Mutex)}
 }
 
-// Open is New with the contact that a profile holds.
-func Open(m *client.Member, profile string) (*Client, error) {
-	path := filepath.Join(profile, ContactFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, code.BadConfig.Errorf(`%v; write the office's address there, as in address = "office.example.org:7440"`, err)
-	}
-	var contact Contact
-	err = config.DecodeTOML(text, &contact)
-	if err == nil {
-		err = config.CheckAddresses("address", contact.Address)
-	}
-	if err != nil {
-		return nil, code.BadConfig.Errorf("%s: %v", path, err)
-	}
-	return New(m, contact), nil
+// at returns a copy of c that asks one office alone.
+func (c *Client) at(office Contact) *Client {
+	only := *c
+	only.contacts = []Contact{office}
+	return &only
 }
 
 // newRequest returns a request for all that the ledger holds, once no more can be saved before a time, which may be zero.
@@ -93,26 +72,34 @@ func (c watchedConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
-func (c *Client) dial(ctx context.Context, address string) (net.Conn, error) {
-	silence := max(c.Wait, 3*officeapi.Heartbeat)
-	ctx, cancel := context.WithTimeout(ctx, silence)
+// dial opens what lies beneath TLS. Both a call and a watch find a dead office by its silence, so TCP sends no probes.
+func (c *Client) dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	open := c.Dial
-	if open == nil {
-		open = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+	if c.Dial != nil {
+		return c.Dial(ctx, address)
 	}
-	conn, err := open(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return watchedConn{conn, silence}, nil
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 }
 
-// post sends a request on a connection of its own, on which each side proves its key.
-func (c *Client) post(ctx context.Context, path string, request any) (*http.Response, error) {
-	office, err := c.member.Resolve(ctx, c.contact.Member)
+// settings returns those of a connection on which each side proves its key.
+func (c *Client) settings(owner client.Address) *tls.Config {
+	settings := pin.Client(func(key client.PublicKey) bool { return key == owner.Sign })
+	settings.Certificates = []tls.Certificate{pin.Certificate(c.member.Keys().Signer())}
+	return settings
+}
+
+// refusal words the failure of a connection to the office.
+func (o Contact) refusal(err error) error {
+	if code.Of(err) == code.Unauthenticated {
+		return code.Unauthenticated.Errorf("the server at %s lacks the key of %s; check %s", o.Address, o.Member, ContactFile)
+	}
+	return code.Unavailable.Errorf("the office does not answer: %s", code.Sanitize(err.Error()))
+}
+
+// post sends a request on a connection of its own.
+func (c *Client) post(ctx context.Context, office Contact, path string, request any) (*http.Response, error) {
+	owner, err := c.member.Resolve(ctx, office.Member)
 	if err != nil {
 		return nil, err
 	}
@@ -120,23 +107,27 @@ func (c *Client) post(ctx context.Context, path string, request any) (*http.Resp
 	if err != nil {
 		return nil, code.Malformed.Errorf("the query: %v", err)
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.contact.Address+path, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+office.Address+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, code.BadConfig.Errorf("the office's address: %v", err)
 	}
-	settings := pin.Client(func(key client.PublicKey) bool { return key == office.Sign })
-	settings.Certificates = []tls.Certificate{pin.Certificate(c.member.Keys().Signer())}
+	silence := max(c.Wait, 3*officeapi.Heartbeat)
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.dial(ctx, address, silence)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, silence}, nil
+	}
 	transport := &http.Transport{
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 		DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			return pin.Dialer(c.dial).Dial(ctx, address, settings)
+			return pin.Dialer(dial).Dial(ctx, address, c.settings(owner))
 		},
 	}
 	response, err := transport.RoundTrip(post)
-	if code.Of(err) == code.Unauthenticated {
-		return nil, code.Unauthenticated.Errorf("the server at %s lacks the key of %s; check %s", c.contact.Address, c.contact.Member, ContactFile)
-	} else if err != nil {
-		return nil, code.Unavailable.Errorf("the office does not answer: %s", code.Sanitize(err.Error()))
+	if err != nil {
+		return nil, office.refusal(err)
 	}
 	return response, nil
 }
@@ -144,9 +135,32 @@ func (c *Client) post(ctx context.Context, path string, request any) (*http.Resp
 // maxFrame is well over the disclosure of the largest trade.
 const maxFrame = 1 << 20
 
-// call passes on the items of one answer, and returns its end.
-func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (*End, error) {
-	response, err := c.post(ctx, path, request)
+// call passes on the items of one answer, and returns its end. It turns to the next office if one fails before its first item.
+func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (end *End, err error) {
+	begun := false
+	for _, office := range c.contacts {
+		end, err = callAt[End](ctx, c, office, path, request, func(item *Item) error {
+			begun = true
+			return each(item)
+		})
+		if begun || ctx.Err() != nil || !anotherMayServe(err) {
+			break
+		}
+	}
+	return end, err
+}
+
+// anotherMayServe reports whether an error may be that of one office, and not of the request.
+func anotherMayServe(err error) bool {
+	switch code.Of(err) {
+	case code.Unavailable, code.Overloaded, code.Unauthenticated, code.UnknownMember, code.BadConfig, code.Damaged:
+		return true
+	}
+	return false
+}
+
+func callAt[End, Item any](ctx context.Context, c *Client, office Contact, path string, request any, each func(*Item) error) (*End, error) {
+	response, err := c.post(ctx, office, path, request)
 	if err != nil {
 		return nil, err
 	}

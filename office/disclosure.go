@@ -18,6 +18,10 @@ func (c *Client) readDisclosed(ctx context.Context, e Entry) (*client.Trade, dea
 	if err != nil {
 		return nil, deal.Verdict{}, err
 	}
+	return c.judged(ctx, saved)
+}
+
+func (c *Client) judged(ctx context.Context, saved *client.Trade) (*client.Trade, deal.Verdict, error) {
 	roster, err := c.member.RosterFor(ctx, saved)
 	if err != nil {
 		return nil, deal.Verdict{}, err

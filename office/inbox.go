@@ -49,10 +49,13 @@ type Gap struct {
 	Returned []uint64 `json:"returned,omitempty"`
 }
 
-// An Item is an entry whose trade the member has rebuilt from the ledger, and judged.
+// An Item is an entry whose trade the member has verified, opened and judged.
 type Item struct {
 	deal.Record
 	Links
+
+	// Returned is set by a watch for a trade that was written off when the cursor passed it, and has been recovered. It comes out of order.
+	Returned bool `json:"returned,omitzero"`
 }
 
 // List yields the member's entries in order, a page at a time, without checking them against the ledger. An error ends it.
@@ -159,18 +162,31 @@ func (c *Client) Check(ctx context.Context, e Entry) (*Item, error) {
 	case errors.Is(err, client.ErrNotAuthorized) && c.hasLostKeys():
 		verdict.Kind = KindUnreadable
 		saved, err = c.place(ctx, e.ID)
-	case err == nil && !slices.ContainsFunc(c.addresses(), func(a client.Address) bool { return a == saved.To || a.Sign == saved.Author }):
+	case err == nil && !c.isParty(saved):
 		err = client.ErrNotAuthorized // a grant opens others' trades too
 	}
 	switch {
 	case errors.Is(err, client.ErrUnknownID), errors.Is(err, client.ErrNotAuthorized), errors.Is(err, client.ErrMalformedTrade):
-		return nil, ErrBadInbox.Errorf("the office lists %v at position %d, but the ledger has no such trade of this member (%s)", e.ID, e.Position, client.CodeOf(err))
+		return nil, errNotOwn(e, err)
 	case err != nil:
 		return nil, err
 	case saved.Position != e.Position || !saved.Time.Equal(e.Time):
 		return nil, ErrBadInbox.Errorf("the office lists trade %v at another position or time than the ledger does", e.ID)
 	}
-	return &Item{deal.NewRecord(saved, verdict), e.Links}, nil
+	return &Item{Record: deal.NewRecord(saved, verdict), Links: e.Links}, nil
+}
+
+func errNotOwn(e Entry, why error) error {
+	return ErrBadInbox.Errorf("the office lists %v at position %d, but the ledger has no such trade of this member (%s)", e.ID, e.Position, client.CodeOf(why))
+}
+
+// isParty reports whether a card that the member's name has had is the trade's counterparty, or has signed it.
+func (c *Client) isParty(t *client.Trade) bool {
+	roster := c.member.Ledger().Roster()
+	own, listed := roster.ByKey(c.member.Address().Sign)
+	author, _ := roster.ByKey(t.Author)
+	to, _ := roster.ByKey(t.To.Sign)
+	return listed && (author.Name == own.Name || to.Name == own.Name && to.Address == t.To)
 }
 
 // place returns what the ledger proves of a trade that cannot be read.

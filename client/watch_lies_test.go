@@ -1,0 +1,194 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/office"
+)
+
+// These tests hold a watch against offices that send what a script says.
+
+type frames = []officeapi.Message
+
+// scriptedOffice answers each watch with some frames. It then falls silent, unless the last is a refusal.
+func (g *grid) scriptedOffice(priority int, script func(*officeapi.Watch) frames) office.Contact {
+	settings := pin.Server(readtest.Settlement.Signer())
+	settings.NextProtos = []string{officeapi.WatchProtocol}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", settings)
+	g.must(err)
+	g.t.Cleanup(func() { listener.Close() })
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		request, err := officeapi.ReadFromMember(conn)
+		if err != nil {
+			return
+		}
+		var out []byte
+		for _, frame := range script(request.(*officeapi.Watch)) {
+			out = officeapi.AppendFrame(out, frame)
+		}
+		conn.Write(out)
+		io.Copy(io.Discard, conn)
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go serve(conn)
+		}
+	}()
+	return office.Contact{Address: listener.Addr().String(), Priority: priority}
+}
+
+// records returns, by position less one, the frames with which an honest office would begin a stream at each trade.
+func (g *grid) records() (each []frames) {
+	trades, proofs := g.proved()
+	for i, t := range trades {
+		each = append(each, frames{
+			&officeapi.Committee{Proven: g.handoverTo(proofs[i].Epoch).Committee},
+			&officeapi.Block{Shared: proofs[i].Block}, &officeapi.Batch{Shared: proofs[i].Batch},
+			&officeapi.Record{Position: t.Position, ID: t.ID, TimeMs: uint64(t.Time.UnixMilli()), Proof: proofs[i].Trade},
+		})
+	}
+	return each
+}
+
+func withRecord(honest frames, change func(*officeapi.Record)) frames {
+	record := *honest[3].(*officeapi.Record)
+	change(&record)
+	return append(slices.Clone(honest[:3]), &record)
+}
+
+// A hearing is what a watch gave until it was current.
+type hearing struct {
+	items   []*office.Item
+	outages []error
+	last    *office.News
+	err     error
+}
+
+func (h hearing) positions() (positions []uint64) {
+	for _, item := range h.items {
+		positions = append(positions, item.Position)
+	}
+	return positions
+}
+
+func hearUntil(t *testing.T, w *office.Watch, enough func(hearing) bool) (h hearing) {
+	for news, err := range w.Follow(within(t, ample)) {
+		if err != nil {
+			h.err = err
+			break
+		}
+		h.items, h.last = append(h.items, news.Items...), news
+		if news.Outage != nil {
+			h.outages = append(h.outages, news.Outage)
+		}
+		if enough(h) {
+			break
+		}
+	}
+	return h
+}
+
+func current(h hearing) bool { return h.last.Current }
+func never(hearing) bool     { return false }
+
+func TestAnOfficeCannotForgeAWatch(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(2, 100)
+	_, err := g.member(eveSeed).Submit(within(t, ample), addressOf(1), body) // which is nothing to the watcher
+	g.must(err)
+	r := g.records()
+	for name, lie := range map[string]frames{
+		"a repeat":           r[0],
+		"another position":   withRecord(r[1], func(r *officeapi.Record) { r.Position++ }),
+		"another ID":         withRecord(r[1], func(r *officeapi.Record) { r.ID[5]++ }),
+		"another time":       withRecord(r[1], func(r *officeapi.Record) { r.TimeMs++ }),
+		"a short proof":      withRecord(r[1], func(r *officeapi.Record) { r.Proof = r.Proof[:len(r.Proof)-1] }),
+		"no proof":           withRecord(r[1], func(r *officeapi.Record) { r.Proof = nil }),
+		"another batch":      {r[2][3]},
+		"after a later pong": slices.Concat(frames{&officeapi.Pong{Position: 2}}, r[1]),
+		"a false committee":  {&officeapi.Committee{Proven: []byte{1}}},
+		"a false step":       {&officeapi.Step{Encoded: []byte{1}}},
+		"a member's frame":   {&officeapi.Ping{}},
+	} {
+		contact := g.scriptedOffice(0, func(*officeapi.Watch) frames { return slices.Concat(r[0], lie) })
+		h := hearUntil(t, office.New(g.member(2), contact).Watch(office.Cursor{}), never)
+		if !errors.Is(h.err, office.ErrBadInbox) || !slices.Equal(h.positions(), []uint64{1}) {
+			t.Errorf("%s gives %v and %v", name, h.positions(), h.err)
+		}
+	}
+}
+
+func TestAWatchLeavesAnOfficeThatFailsAndMissesNothing(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(3, 100)
+	r := g.records()
+	honest := g.scriptedOffice(1, func(w *officeapi.Watch) frames {
+		return append(slices.Concat(r[min(w.After, 3):]...), &officeapi.Pong{Position: w.Through})
+	})
+	stopping := &officeapi.Refusal{Reason: code.Unavailable}
+	for name, fault := range map[string]frames{
+		"it stops":              {stopping},
+		"it lies":               r[0],
+		"its proofs are gone":   {&officeapi.Refusal{Reason: code.ExpiredCursor}},
+		"it is stale":           {&officeapi.Pong{Position: 1, StaleMs: 60_000}},
+		"it skips past the end": {&officeapi.Pong{Position: math.MaxUint64}, stopping},
+	} {
+		first := g.scriptedOffice(0, func(*officeapi.Watch) frames { return slices.Concat(r[0], fault) })
+		h := hearUntil(t, office.New(g.member(2), honest, first).Watch(office.Cursor{}), func(h hearing) bool {
+			return h.last.Current && h.last.Office.Address == honest.Address
+		})
+		if h.err != nil || !slices.Equal(h.positions(), []uint64{1, 2, 3}) || len(h.outages) == 0 {
+			t.Errorf("%s: the watch gives %v, the outages %v, and %v", name, h.positions(), h.outages, h.err)
+		}
+	}
+}
+
+func TestOnlyItsCallerHasAWatchReadThroughAGateway(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	drafts, _ := g.Trade(1, 100)
+	unproved := withRecord(g.records()[0], func(r *officeapi.Record) { r.Proof = nil })[3]
+	contact := g.scriptedOffice(0, func(w *officeapi.Watch) frames {
+		if w.Unproved {
+			return frames{unproved, &officeapi.Pong{Position: 1}}
+		}
+		return frames{&officeapi.Refusal{Reason: code.ExpiredCursor}}
+	})
+	w := office.New(g.member(2), contact).Watch(office.Cursor{})
+	g.Queries() // which forgets those so far
+	if h := hearUntil(t, w, current); !errors.Is(h.err, office.ErrExpiredCursor) || len(g.Queries()) > 0 {
+		t.Errorf("the watch ends with %v, or has read the trade", h.err)
+	}
+	w.ReadExpired = true
+	if h := hearUntil(t, w, current); h.err != nil || len(h.items) != 1 || string(h.items[0].Data) != string(drafts[0].Body) {
+		t.Errorf("the watch gives %v and %v", h.items, h.err)
+	}
+}
+
+func TestAWatchTakesNoTimeFromTheFutureNorACursorPastTheEnd(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	contact := g.scriptedOffice(0, func(*officeapi.Watch) frames { return frames{&officeapi.Pong{TimeMs: math.MaxUint64}} })
+	o := office.New(g.member(2), contact)
+	if h := hearUntil(t, o.Watch(office.Cursor{}), current); h.err != nil || h.last.Time.After(time.Now()) {
+		t.Errorf("the watch gives %+v and %v", h.last, h.err)
+	}
+	if h := hearUntil(t, o.Watch(office.Cursor{Position: 1}), current); !errors.Is(h.err, client.ErrMalformed) {
+		t.Errorf("a cursor past the end gives %v", h.err)
+	}
+}

@@ -1,0 +1,126 @@
+package office
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// minPingGap keeps a maker with many offers from asking about each one.
+const minPingGap = time.Second
+
+// deadlines holds the times that a watch's caller waits for News.Time to reach.
+type deadlines struct {
+	mu      sync.Mutex
+	pending []int64       // in Unix milliseconds, rising
+	changed chan struct{} // has room for one signal
+}
+
+func (d *deadlines) add(t time.Time) {
+	ms := t.Add(time.Millisecond - 1).UnixMilli()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i, found := slices.BinarySearch(d.pending, ms); !found && ms > 0 {
+		d.pending = slices.Insert(d.pending, i, ms)
+		d.signal()
+	}
+}
+
+// pass drops the deadlines that a News has reached.
+func (d *deadlines) pass(t time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if reached, _ := slices.BinarySearch(d.pending, t.UnixMilli()+1); reached > 0 {
+		d.pending = slices.Delete(d.pending, 0, reached)
+		d.signal()
+	}
+}
+
+func (d *deadlines) signal() {
+	select {
+	case d.changed <- struct{}{}:
+	default:
+	}
+}
+
+// first returns the earliest deadline, or zero.
+func (d *deadlines) first() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.pending) == 0 {
+		return 0
+	}
+	return d.pending[0]
+}
+
+// ping sends a connection's pings until the context ends. If one cannot be sent, the silence that follows ends the connection.
+// A deadline goes with a ping once it is due. Any earlier, the office would learn when the member's offers expire, and could do nothing yet.
+func (d *deadlines) ping(ctx context.Context, conn net.Conn, clock func() time.Time) {
+	last, asked := time.Now(), int64(0)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		deadline, wait := d.first(), officeapi.PingEvery-time.Since(last)
+		untilDue := time.UnixMilli(deadline).Sub(clock())
+		if deadline != 0 && deadline != asked {
+			wait = min(wait, max(untilDue, minPingGap-time.Since(last)))
+		}
+		if wait <= 0 {
+			last, asked = time.Now(), 0
+			if untilDue <= 0 {
+				asked = deadline
+			}
+			if send(conn, &officeapi.Ping{TimeMs: uint64(asked)}) != nil {
+				return
+			}
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-timer.C:
+		case <-d.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A rosterFetcher fetches the roster in force when a pong names a new one. Were that left until a trade needs it,
+// a gateway could tell from the fetch that the member has just had a trade.
+type rosterFetcher struct {
+	member   *client.Member
+	fetching sync.WaitGroup
+	busy     sync.Mutex // held during a fetch, and the rest after it
+}
+
+// named takes the number that a pong has named. That is only the office's word, so the fetch begins with a proof of the tip.
+func (r *rosterFetcher) named(ctx context.Context, number uint64) {
+	if r.has(number) || !r.busy.TryLock() {
+		return
+	}
+	r.fetching.Go(func() {
+		defer r.busy.Unlock()
+		// Every member is told at the same moment.
+		if !follow.Sleep(ctx, random.Duration(spreadOf(r.member.Ledger().Roster().Members()))) || r.has(number) {
+			return
+		}
+		r.member.WithTimeout(maxSilence).RosterInForce(ctx) // if that fails, a later pong has it tried again
+		if !r.has(number) {
+			follow.Sleep(ctx, officeapi.PingEvery)
+		}
+	})
+}
+
+func (r *rosterFetcher) has(number uint64) bool {
+	held := r.member.Ledger().Roster()
+	return number == 0 || held != nil && held.Number >= number
+}
+
+func (r *rosterFetcher) wait() { r.fetching.Wait() }

@@ -1,0 +1,262 @@
+package office
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/protocol/push"
+)
+
+const (
+	// maxSilence is how long a connection may bring nothing, though it has sent a ping.
+	maxSilence = officeapi.PingEvery + officeapi.PongTimeout
+	// maxStale is how long an office may have been unsure of holding the whole ledger. With the time between pings, it is well under the 75 s of a failover.
+	maxStale = 12 * time.Second
+	// maxUnverified bounds the frames that wait to be verified, and so the items of one News.
+	maxUnverified = 256
+)
+
+// errStopped ends a session whose caller wants no more news.
+var errStopped = errors.New("the caller has stopped")
+
+// A session is a watch's connection to one office.
+type session struct {
+	watch      *Watch
+	office     Contact
+	lastResort bool // all the other offices have just failed
+	parting
+
+	through      uint64    // the ledger's last position when the session began
+	leaveFrom    time.Time // before which a stale office is borne with
+	block, batch []byte    // the last of each
+	unverified   []pushed
+	items        []*Item // verified, and not yet given
+	gap          Gap     // likewise
+}
+
+// A pushed is a record with the whole of its proof.
+type pushed struct {
+	*officeapi.Record
+	proof push.Proof
+}
+
+// run gives news until the connection ends, and then has set the parting. It reports whether yield has refused more.
+func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool) {
+	conn, err := s.connect(ctx)
+	if err != nil {
+		s.err = err
+		return false
+	}
+	if s.lastResort {
+		s.leaveFrom = time.Now().Add(officeapi.PingEvery)
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	connected, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(connected, func() { conn.NetConn().Close() }) // the TLS layer's own Close could wait on a dead peer
+
+	frames := make(chan officeapi.Message, maxUnverified)
+	var readErr error
+	tasks.Go(func() {
+		defer close(frames)
+		readErr = receive(connected, conn, frames)
+	})
+	tasks.Go(func() { s.watch.deadlines.ping(connected, conn, s.now) })
+	for first := range frames {
+		burst := []officeapi.Message{first}
+		for range len(frames) {
+			burst = append(burst, <-frames)
+		}
+		s.err = s.take(ctx, burst, yield)
+		if s.err != nil {
+			return s.err == errStopped
+		}
+	}
+	s.err = readErr
+	return false
+}
+
+// connect opens the stream. It proves the tip only once the office has taken the connection, so that dead offices cost gateways nothing.
+func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
+	c, progress := s.watch.client, &s.watch.progress
+	raw, err := c.dial(ctx, s.office.Address, officeapi.PongTimeout)
+	if err != nil {
+		return nil, code.Unavailable.Errorf("the office does not answer: %s", code.Sanitize(err.Error()))
+	}
+	owner, end, err := s.locate(ctx)
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	s.through = end - 1
+
+	settings := c.settings(owner)
+	settings.NextProtos = []string{officeapi.WatchProtocol}
+	opened := func(context.Context, string) (net.Conn, error) { return raw, nil }
+	conn, err := pin.Dialer(opened).Dial(ctx, s.office.Address, settings)
+	if err != nil {
+		return nil, s.office.refusal(err)
+	}
+	request := &officeapi.Watch{
+		Ledger: c.member.Ledger().ID(), After: progress.position, Through: s.through,
+		Epoch: progress.reader.Trusted().Epoch, Unproved: s.watch.ReadExpired,
+	}
+	if conn.ConnectionState().NegotiatedProtocol != officeapi.WatchProtocol {
+		err = code.Unavailable.Errorf("the office is of a release that serves no watch; have it upgraded")
+	} else if err = send(conn, request); err != nil {
+		err = s.office.refusal(err)
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// locate returns the keys of the office's member, and the position after the ledger's last trade.
+func (s *session) locate(ctx context.Context) (client.Address, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, officeapi.PongTimeout)
+	defer cancel()
+	owner, end, err := s.watch.client.member.ResolveAtEnd(ctx, s.office.Member)
+	if err != nil {
+		return owner, 0, err
+	}
+	return owner, end, s.watch.progress.holdAgainst(end)
+}
+
+func send(conn net.Conn, m officeapi.Message) error {
+	conn.SetWriteDeadline(time.Now().Add(officeapi.PongTimeout))
+	_, err := conn.Write(officeapi.AppendFrame(nil, m))
+	return err
+}
+
+// receive reads frames until the connection fails or falls silent. The time that a slow caller holds it up does not count.
+func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message) error {
+	watched := &watchedConn{conn, officeapi.PongTimeout}
+	in := bufio.NewReaderSize(watched, 512) // the TLS layer holds a whole record already
+	for {
+		frame, err := officeapi.ReadFromOffice(in)
+		if errors.Is(err, code.Malformed) {
+			return ErrBadInbox.Errorf("the office's stream is not well formed (%v)", err)
+		}
+		if err != nil {
+			return code.Unavailable.Errorf("the office no longer answers: %s", code.Sanitize(err.Error()))
+		}
+		watched.silence = maxSilence
+		select {
+		case frames <- frame:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// take verifies a burst of frames, and gives one News for all that was sound before any error.
+func (s *session) take(ctx context.Context, burst []officeapi.Message, yield func(*News) bool) (err error) {
+	var pong *officeapi.Pong
+	for i := 0; i < len(burst) && err == nil; i++ {
+		err = s.takeFrame(ctx, burst[i])
+		if p, ok := burst[i].(*officeapi.Pong); ok && err == nil {
+			pong = p
+		}
+	}
+	if err == nil {
+		err = s.verify(ctx)
+	}
+	if len(s.items)+len(s.gap.Returned) == 0 && pong == nil {
+		return err
+	}
+
+	stale := pong != nil && pong.StaleMs > uint64(maxStale.Milliseconds())
+	news := s.watch.progress.news(s.office)
+	if stale {
+		news = s.watch.progress.outage(s.office, errStale)
+	}
+	news.Items, s.items = s.items, nil
+	news.Gap, s.gap = s.gap, Gap{}
+	link(news.Items)
+	news.Current = news.Cursor.Position >= s.through && !stale
+	s.advanced = s.advanced || len(news.Items) > 0
+	s.served = s.served || news.Current && pong != nil && pong.Position >= s.through
+	s.watch.deadlines.pass(news.Time)
+	if !yield(news) {
+		return errStopped
+	}
+	if err == nil && stale && s.shouldLeave(ctx) {
+		return errStale
+	}
+	return err
+}
+
+func (s *session) takeFrame(ctx context.Context, frame officeapi.Message) error {
+	switch f := frame.(type) {
+	case *officeapi.Block:
+		s.block = f.Shared
+		return nil
+	case *officeapi.Batch:
+		s.batch = f.Shared
+		return nil
+	case *officeapi.Record:
+		if f.Returned && len(f.Proof) == 0 && !s.watch.ReadExpired {
+			s.gap.Returned = append(s.gap.Returned, f.Position)
+		} else {
+			s.unverified = append(s.unverified, pushed{f, push.Proof{Block: s.block, Batch: s.batch, Trade: f.Proof}})
+		}
+		return nil
+	}
+	// Each other frame moves the watch on, so the records before it come first.
+	if err := s.verify(ctx); err != nil {
+		return err
+	}
+	progress := &s.watch.progress
+	switch f := frame.(type) {
+	case *officeapi.Step:
+		return progress.reader.Step(f.Encoded)
+	case *officeapi.Committee:
+		ctx, cancel := context.WithTimeout(ctx, officeapi.PongTimeout)
+		defer cancel()
+		return progress.reader.Committee(ctx, f.Proven)
+	case *officeapi.Refusal:
+		return f.Err()
+	case *officeapi.Pong:
+		progress.reach(f.Position, s.timeOf(f))
+		s.watch.rosters.named(ctx, f.Roster.Number)
+	}
+	return nil
+}
+
+func (s *session) now() time.Time {
+	now, _ := s.watch.client.member.Clock()
+	return now
+}
+
+// timeOf returns a pong's time, but none that lies ahead of the member's clock. One false pong would otherwise lapse all later offers.
+func (s *session) timeOf(p *officeapi.Pong) time.Time {
+	if p.TimeMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(min(p.TimeMs, uint64(s.now().UnixMilli())))).UTC()
+}
+
+// shouldLeave reports whether another office may do better than a stale one. None can while the ledger has no quorum.
+func (s *session) shouldLeave(ctx context.Context) bool {
+	c := s.watch.client
+	if len(c.contacts) == 1 || time.Now().Before(s.leaveFrom) {
+		return false
+	}
+	s.leaveFrom = time.Now().Add(officeapi.PingEvery / 2)
+	ctx, cancel := context.WithTimeout(ctx, officeapi.PongTimeout)
+	defer cancel()
+	_, err := c.member.End(ctx)
+	return err == nil
+}

@@ -1,0 +1,162 @@
+package office
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/net/follow"
+)
+
+// ErrExpiredCursor says that no office still has the proof of a trade after a watch's cursor. See Watch.ReadExpired.
+const ErrExpiredCursor = code.ExpiredCursor
+
+// News is what a watch has learned since the last. One comes at least every 40 seconds while the watch has a connection, and
+// one for each attempt that fails while it has none.
+type News struct {
+	// Items are the member's trades, verified, in the order of their positions but for those that are Returned.
+	// A deal is live only if it has neither Repeats nor EndedBy. What ends it later comes as an item of its own.
+	Items []*Item
+	// Gap has the trades that would be Returned items, but whose proofs the office no longer keeps. With Watch.ReadExpired there are none.
+	Gap Gap
+
+	// Cursor is where to go on from. Store it after acting on the Items, which may then come again after a crash, so act by their IDs.
+	Cursor Cursor
+	// Time says that every trade of the member's from before then has been given. It is the office's word, and may be zero.
+	Time time.Time
+	// Current says that the watch has caught up with where the ledger ended when it last connected.
+	Current bool
+
+	// Outage, unless nil, says why the member may be missing trades now. The watch goes on, and tries the other offices.
+	Outage error
+	// Office is the one that gave the news, or has failed.
+	Office Contact
+}
+
+// Lapsed reports whether the offer can no longer be accepted, and any acceptance of it has been given by now. The maker's own
+// clock cannot say that, since an acceptance may be on its way. Call Watch.Expect, or an idle ledger may never get that far.
+func (n *News) Lapsed(o *deal.Offer) bool { return !n.Time.Before(o.Deadline()) }
+
+// A Watch is the member's inbox, kept open. An office pushes each trade with its proof, which the
+// member verifies and opens with no call to a gateway. So the office can forge no trade, though it can leave one out.
+type Watch struct {
+	// ReadExpired has the watch rebuild a trade through a gateway if the office no longer has its proof, in place of ending
+	// with ErrExpiredCursor. It is off because that shows the gateway who the trade's counterparty is, and costs the dealers a
+	// read. Set it for a member that has been away for longer than offices keep proofs. See journal/watching-the-inbox.md.
+	ReadExpired bool
+
+	client    *Client
+	deadlines deadlines
+	progress  progress
+	rosters   rosterFetcher
+	judge     deal.BatchJudge
+}
+
+// Watch returns a watch of the trades after a cursor. It makes no connection until Follow is called.
+func (c *Client) Watch(after Cursor) *Watch {
+	return &Watch{
+		client: c, deadlines: deadlines{changed: make(chan struct{}, 1)}, rosters: rosterFetcher{member: c.member},
+		progress: progress{reader: c.member.NewPushReader(after.Position, after.trusted), position: after.Position, proven: after.Position},
+	}
+}
+
+// Expect has a News come as soon as its Time can reach a deadline, such as an offer's. It may be called at any time, by any goroutine.
+func (w *Watch) Expect(deadline time.Time) { w.deadlines.add(deadline) }
+
+// Follow yields news until the caller stops, or an error ends it. That is the context's, or one that every
+// office gives and that would not pass: ErrExpiredCursor, ErrBadInbox, client.ErrUnknownMember for a key that is not
+// in force, or client.ErrBadConfig. Any other is an Outage. A later call goes on from the last News. One may run at a time.
+func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
+	return func(yield func(*News, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer w.rosters.wait()
+		defer cancel()
+		offices := newFailover(len(w.client.contacts))
+		for {
+			s := &session{watch: w, office: w.client.contacts[offices.office()], lastResort: offices.untried == 0}
+			stopped := s.run(ctx, func(n *News) bool { return yield(n, nil) })
+			if stopped {
+				return
+			}
+			if ctx.Err() != nil {
+				break
+			}
+			within, err := offices.leave(s.parting, spreadOf(w.client.member.Ledger().Roster().Members()))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(w.progress.outage(s.office, s.err), nil) {
+				return
+			}
+			if !follow.Sleep(ctx, max(random.Duration(within+1), min(retryAfter(s.err), maxSpread))) {
+				break
+			}
+		}
+		yield(nil, fmt.Errorf("%w (%w)", client.ErrUnavailable.Errorf("the watch has ended"), ctx.Err()))
+	}
+}
+
+func retryAfter(err error) time.Duration {
+	if refusal, ok := err.(*code.Error); ok {
+		return refusal.RetryAfter
+	}
+	return 0
+}
+
+// A progress is how far a watch has come, at whichever offices.
+type progress struct {
+	reader   *client.PushReader
+	position uint64          // by an office's word
+	proven   uint64          // the position of the last trade that was given, or else the one that the caller gave
+	time     time.Time       // see News.Time
+	returned map[uint64]bool // the positions of the Returned trades that were given
+}
+
+func (p *progress) news(office Contact) *News {
+	return &News{Cursor: Cursor{p.position, p.reader.Trusted()}, Time: p.time, Office: office}
+}
+
+func (p *progress) outage(office Contact, why error) *News {
+	n := p.news(office)
+	n.Outage = fmt.Errorf("%w (the office at %s)", why, office.Address)
+	return n
+}
+
+// reach notes that all the trades up to a position, and from before a time, have been given.
+func (p *progress) reach(position uint64, t time.Time) {
+	p.position = max(p.position, position)
+	if t.After(p.time) {
+		p.time = t
+	}
+}
+
+// holdAgainst takes back an office's word that has put the cursor past the ledger's proven end. It would make the other offices skip trades.
+func (p *progress) holdAgainst(end uint64) error {
+	if p.proven >= end {
+		return client.ErrMalformed.Errorf("the cursor is at position %d, but the ledger ends at %d; check that it is of this ledger", p.proven, end-1)
+	}
+	if p.position >= end {
+		p.position = p.proven
+	}
+	return nil
+}
+
+// admit reports whether a verified item is to be given, and notes it. Nothing is given twice by one watch.
+func (p *progress) admit(item *Item) bool {
+	given := p.returned[item.Position]
+	if !item.Returned {
+		p.proven = item.Position
+		p.reach(item.Position, item.Time)
+	} else if p.returned == nil {
+		p.returned = map[uint64]bool{item.Position: true}
+	} else {
+		p.returned[item.Position] = true
+	}
+	return !given
+}
