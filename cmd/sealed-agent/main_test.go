@@ -33,6 +33,7 @@ func TestOnARunningCluster(t *testing.T) {
 	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
 	t.Run("examples", func(t *testing.T) { runExamples(t, c) })
 	t.Run("deals", func(t *testing.T) { dealAndCancel(t, c) })
+	t.Run("waiting", func(t *testing.T) { waitForTheInbox(t, c) })
 	t.Run("kills", func(t *testing.T) { killUnderLoad(t, c) })
 	t.Run("outage", func(t *testing.T) { queueThroughAnOutage(t, c) })
 }
@@ -235,6 +236,10 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 		{"POST /v1/trades?to=m1", "sealed/accept/1", "x", "Idempotency-Key"},
 		{"GET /v1/trades/17", "", "", "id"},
 		{"GET /v1/inbox?since=yesterday", "", "", "since"},
+		{"GET /v1/inbox?wait=301", "", "", "wait"},
+		{"GET /v1/inbox?wait=-1", "", "", "wait"},
+		{"GET /v1/inbox?wait=1&since=2027-01-01T00:00:00Z", "", "", "since"},
+		{"GET /v1/inbox?read_expired=true", "", "", "only with wait"},
 		{"POST /v1/offers", auction, "{", "EOF"},
 		{"POST /v1/offers", auction, terms("m1", `, "amount_wh": 8`), "duplicate"},
 		{"POST /v1/offers", auction, terms("m1", `, "Note": "x"`), "Note"},
@@ -251,6 +256,7 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 	p.refuses(404, "not_found", "PUT /v1/trades", "", "")
 	p.refuses(404, "not_found", "DELETE /v1/outbox/..%2Flock", "", "")
 	p.refuses(500, "bad_config", "GET /v1/inbox", "", "")
+	p.refuses(500, "bad_config", "GET /v1/inbox?wait=1", "", "")
 	p.refuses(422, "expired_offer", "POST /v1/offers", auction, terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
 
 	offer := p.call(200, "POST /v1/offers", auction, terms("m1", ""))

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"time"
@@ -148,18 +149,49 @@ func (f idFlags) withTerms(ctx context.Context, do func(context.Context, *client
 }
 
 type dealCancel struct {
-	idFlags
+	profileFlag
+	Timeout  time.Duration `default:"30s" help:"How long to keep trying."`
 	ValidFor time.Duration `default:"24h" help:"How long the other party can accept the cancellation."`
+	Heard    string        `placeholder:"FILE" help:"The deal's line from 'sealed inbox --json', or - for standard input, in place of the ID. The trade is then not read through a gateway."`
+	ID       string        `arg:"" optional:"" help:"The trade's ID."`
+}
+
+func (c *dealCancel) Validate() error {
+	if (c.ID == "") == (c.Heard == "") {
+		return errors.New("give either the ID of the trade that accepted the deal, or --heard")
+	}
+	return nil
 }
 
 func (c *dealCancel) Run(ctx context.Context) error {
-	return c.withTerms(ctx, func(ctx context.Context, member *client.Member, terms *deal.Terms) error {
-		now, err := member.Now(ctx)
+	if c.Heard == "" {
+		return idFlags{c.profileFlag, c.Timeout, c.ID}.withTerms(ctx, c.offer)
+	}
+	text, err := readInput(c.Heard, 2*deal.MaxOffer)
+	if err != nil {
+		return err
+	}
+	var line struct{ Deal *deal.Details }
+	if err := json.Unmarshal(text, &line); err != nil {
+		return code.Malformed.Errorf("--heard: not one line of `sealed inbox --json` (%v)", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.with(func(member *client.Member) error {
+		terms, err := line.Deal.TermsOn(member.Ledger())
 		if err != nil {
 			return err
 		}
-		return printOffer(deal.ProposeCancel(ctx, member, terms, now.Add(c.ValidFor)))
+		return c.offer(ctx, member, terms)
 	})
+}
+
+func (c *dealCancel) offer(ctx context.Context, member *client.Member, terms *deal.Terms) error {
+	now, err := member.Now(ctx)
+	if err != nil {
+		return err
+	}
+	return printOffer(deal.ProposeCancel(ctx, member, terms, now.Add(c.ValidFor)))
 }
 
 type dealVoid struct {

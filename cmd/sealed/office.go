@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -31,13 +33,18 @@ type officeFlags struct {
 }
 
 func (f officeFlags) withOffice(do func(*office.Client) error) error {
+	return f.withBoth(func(_ *client.Member, o *office.Client) error { return do(o) })
+}
+
+func (f officeFlags) withBoth(do func(*client.Member, *office.Client) error) error {
 	return f.with(func(member *client.Member) error {
-		o, err := office.Open(member.WithTimeout(f.Timeout), f.Profile)
+		member = member.WithTimeout(f.Timeout)
+		o, err := office.Open(member, f.Profile)
 		if err != nil {
 			return err
 		}
 		o.Wait = f.Timeout
-		return do(o)
+		return do(member, o)
 	})
 }
 
@@ -45,18 +52,31 @@ type inboxCommand struct {
 	officeFlags
 	After uint64 `placeholder:"POSITION" help:"Go on after this position."`
 	timeFlags
+
+	// Follow has an office push each trade with its proof, so no gateway is asked for it. See docs/billing.md.
+	Follow bool   `help:"Keep printing trades as they are saved. It waits through outages, and tries each office."`
+	Cursor string `placeholder:"FILE" help:"With --follow, go on from the cursor in this file, and keep it up to date."`
+
+	// ReadExpired is as office.Watch has it.
+	ReadExpired bool `help:"With --follow, read through a gateway the trades whose proofs the office no longer keeps. That shows the gateway who their counterparty is."`
+}
+
+func (c *inboxCommand) Validate() error {
+	if !c.Follow && (c.Cursor != "" || c.ReadExpired) {
+		return errors.New("--cursor, --read-expired: these go only with --follow")
+	}
+	return c.timeFlags.Validate()
 }
 
 func (c *inboxCommand) Run(ctx context.Context) error {
-	return c.withOffice(func(o *office.Client) error {
-		o.OnGap = func(gap office.Gap) {
-			fmt.Fprintf(os.Stderr, "Your trades at positions %v were written off, and an inbox up to position %d may have lacked them. --after %d lists them.\n", gap.Returned, c.After, gap.Returned[0]-1)
+	return c.withBoth(func(member *client.Member, o *office.Client) error {
+		if c.Follow {
+			return c.follow(ctx, member, o)
 		}
+		o.OnGap = func(gap office.Gap) { warnOfGap(gap, c.After) }
 		for item, err := range o.Inbox(ctx, office.Query{After: c.After, Since: c.Since, Until: c.Until}) {
-			if err == nil && c.JSON {
-				err = json.NewEncoder(os.Stdout).Encode(item)
-			} else if err == nil {
-				_, err = fmt.Println(item.Position, item.ID, item.Time.Format(time.RFC3339), describe(item))
+			if err == nil {
+				err = c.print(os.Stdout, item)
 			}
 			if err != nil {
 				return err
@@ -64,6 +84,18 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func warnOfGap(gap office.Gap, cursor uint64) {
+	fmt.Fprintf(os.Stderr, "Your trades at positions %v were written off, and an inbox up to position %d may have lacked them. --after %d lists them.\n", gap.Returned, cursor, gap.Returned[0]-1)
+}
+
+func (c *inboxCommand) print(out io.Writer, item *office.Item) error {
+	if c.JSON {
+		return json.NewEncoder(out).Encode(item)
+	}
+	_, err := fmt.Fprintln(out, item.Position, item.ID, item.Time.Format(time.RFC3339), describe(item))
+	return err
 }
 
 func describe(item *office.Item) string {
@@ -88,6 +120,9 @@ func describe(item *office.Item) string {
 		text += fmt.Sprintf(" (ended by %d)", item.EndedBy)
 	case item.Deal != nil && item.Deal.Reason != "":
 		text += fmt.Sprintf(" (%q)", item.Deal.Reason)
+	}
+	if item.Returned {
+		text += " (was written off, and has been recovered)"
 	}
 	return text
 }

@@ -48,6 +48,7 @@ type Agent struct {
 	queue    *queue
 	answers  answers
 	upgrader upgrader
+	watches  watches
 	unlock   func()
 
 	accepting sync.Map // the key of each request that is accepting an offer now, by the offer's reference
@@ -119,6 +120,8 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { a.answers.keepErasing(ctx) })
+	a.watches.ctx = ctx
+	defer a.watches.close()
 	a.upgrader.ctx = ctx
 	defer a.upgrader.running.Wait()
 	defer cancel()

@@ -110,9 +110,30 @@ type cancelInput struct {
 	TradePath
 	Expires time.Time `query:"expires" doc:"Until when the other party can accept the cancellation. The default is 15 minutes after the time of a dated key, or else from now."`
 	Body    *struct {
-		_       struct{}  `nullable:"true"`
-		Expires time.Time `json:"expires,omitzero" doc:"In place of the parameter."`
+		_       struct{}      `nullable:"true"`
+		Expires time.Time     `json:"expires,omitzero" doc:"In place of the parameter."`
+		Deal    *deal.Details `json:"deal,omitempty" doc:"That of the trade's item in the inbox. With it the agent need not read the trade through a gateway."`
 	}
+}
+
+// request returns what a repeat under the same key must have too.
+func (in *cancelInput) request() []any {
+	if in.Body != nil && in.Body.Deal != nil {
+		return []any{in.ID, in.Expires.Unix(), in.Body.Deal}
+	}
+	return []any{in.ID, in.Expires.Unix()}
+}
+
+// termsToCancel reads the trade only if neither the caller nor a watch has its terms.
+func (a *Agent) termsToCancel(ctx context.Context, in *cancelInput) (*deal.Terms, error) {
+	heard := a.watches.heard(in.ID)
+	switch {
+	case in.Body != nil && in.Body.Deal != nil:
+		return in.Body.Deal.TermsOn(a.member.Ledger())
+	case heard != nil:
+		return heard, nil
+	}
+	return a.reader().Terms(ctx, in.ID)
 }
 
 func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*deal.Offer], error) {
@@ -123,9 +144,9 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 		in.Expires = in.Body.Expires
 	}
 	offer, err := a.answers.once(offering{
-		operation: "cancel", key: in.Key, request: []any{in.ID, in.Expires.Unix()}, expires: in.Expires,
+		operation: "cancel", key: in.Key, request: in.request(), expires: in.Expires,
 		terms: func() (deal.Terms, error) {
-			terms, err := a.reader().Terms(ctx, in.ID)
+			terms, err := a.termsToCancel(ctx, in)
 			if err != nil {
 				return deal.Terms{}, err
 			}

@@ -27,7 +27,7 @@ const (
 	postPlaces = 64
 	getPlaces  = 8
 	placeBytes = 16 << 10
-	// waitPlaces are for callers whose requests are on disk, and who have waited for asideAfter.
+	// waitPlaces are for callers whose requests are on disk, and who have waited for asideAfter, and for callers that wait for their inbox.
 	waitPlaces = 128
 	asideAfter = time.Second
 
@@ -91,14 +91,24 @@ func stepAside(ctx context.Context, j *job, stalled func() bool, endWait func())
 			return
 		case <-time.After(asideAfter):
 		}
-		if held.waiting.TryAcquire(held.places) {
-			held.limiter.Release(held.places)
-			held.limiter = held.waiting
-			return
-		} else if stalled() {
+		if !leavePlaces(ctx) && stalled() {
 			endWait()
 		}
 	}
+}
+
+// leavePlaces moves a request among those that wait, and reports whether there was room.
+func leavePlaces(ctx context.Context) bool {
+	held, limited := ctx.Value(holdingKey{}).(*holding)
+	if !limited || held.limiter == held.waiting {
+		return true
+	}
+	if !held.waiting.TryAcquire(held.places) {
+		return false
+	}
+	held.limiter.Release(held.places)
+	held.limiter = held.waiting
+	return true
 }
 
 func placesOf(r *http.Request) int64 {

@@ -36,6 +36,7 @@ var statuses = map[client.Code]int{
 	code.LostKey:        http.StatusUnprocessableEntity,
 	code.TooEarly:       http.StatusUnprocessableEntity,
 	code.NeedsUpgrade:   http.StatusInternalServerError,
+	code.ExpiredCursor:  http.StatusGone,
 	code.WrittenOff:     http.StatusGone,
 	code.TooLarge:       http.StatusRequestEntityTooLarge,
 	code.UnknownMember:  http.StatusUnprocessableEntity,

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -15,12 +14,8 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-const (
-	// maxDisclosure is well over the size of the largest trade's disclosure at 64 dealers.
-	maxDisclosure = 1 << 20
-	// maxPageBytes ends a page of the inbox once its trades are this large together.
-	maxPageBytes = 256 << 10
-)
+// maxDisclosure is well over the size of the largest trade's disclosure at 64 dealers.
+const maxDisclosure = 1 << 20
 
 // Disclosure describes the JSON that client.Member.Prove returns.
 type Disclosure struct {
@@ -53,8 +48,8 @@ func (a *Agent) routeReads(api huma.API) {
 	}, unqueued(a, a.verify))
 	describeBody[Disclosure](api, "/v1/verify")
 	route(api, "GET /v1/inbox", huma.Operation{
-		OperationID: "inbox", Summary: "List the member's trades from the office, each rebuilt from the ledger",
-	}, unqueued(a, a.inbox))
+		OperationID: "inbox", Summary: "List the member's trades from the office, each verified, or wait for new ones",
+	}, a.inbox)
 	makeOneSidedOptional(api.OpenAPI().Components.Schemas)
 }
 
@@ -128,42 +123,4 @@ func blameDisclosure(err error) error {
 		return client.ErrBadDisclosure.Errorf("its receipt does not hold: %s", p.Message)
 	}
 	return err
-}
-
-type inboxInput struct {
-	After uint64    `query:"after" doc:"The cursor of the last page."`
-	Since time.Time `query:"since" doc:"Saved at or after this time."`
-	Until time.Time `query:"until" doc:"Saved before this time."`
-	Limit int       `query:"limit" default:"100" minimum:"1" maximum:"500"`
-}
-
-// An InboxPage holds some of the member's trades, in order.
-type InboxPage struct {
-	Items  []*office.Item `json:"items" nullable:"false"`
-	Cursor uint64         `json:"cursor" doc:"Give it as after, to go on."`
-	More   bool           `json:"more" doc:"The page was full, so more trades may follow. Large trades make short pages."`
-
-	Returned []uint64 `json:"returned,omitempty" doc:"Positions before the cursor whose trades were written off, and have been recovered. Ask again from before them."`
-}
-
-func (a *Agent) inbox(ctx context.Context, in *inboxInput) (*reply[InboxPage], error) {
-	o, err := office.Open(a.member, a.options.Profile)
-	if err != nil {
-		return nil, err
-	}
-	o.Wait = callTimeout / 2
-	page, size := InboxPage{Items: []*office.Item{}, Cursor: in.After}, 0
-	o.OnGap = func(gap office.Gap) { page.Returned = gap.Returned }
-	for item, err := range o.Inbox(ctx, office.Query{After: in.After, Since: in.Since, Until: in.Until}) {
-		if err != nil {
-			return nil, err
-		}
-		page.Items, page.Cursor = append(page.Items, item), item.Position
-		size += len(item.Data)
-		page.More = len(page.Items) == in.Limit || size >= maxPageBytes
-		if page.More {
-			break
-		}
-	}
-	return &reply[InboxPage]{page}, nil
 }

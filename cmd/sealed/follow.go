@@ -1,0 +1,121 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/storage/plain"
+	"tidewater.example/sealed/office"
+)
+
+// follow prints the member's trades as an office pushes them, until it is interrupted or has reached --until.
+func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *office.Client) error {
+	cursor, err := c.firstCursor(ctx, member)
+	if err != nil {
+		return err
+	}
+	w := o.Watch(cursor)
+	w.ReadExpired = c.ReadExpired
+	if !c.Until.IsZero() {
+		w.Expect(c.Until)
+	}
+	out, outages := bufio.NewWriter(os.Stdout), outageReporter{every: c.Timeout}
+	for news, err := range w.Follow(ctx) {
+		switch {
+		case interrupted(ctx, err):
+			return nil
+		case errors.Is(err, office.ErrExpiredCursor):
+			return fmt.Errorf("%w; add --read-expired to read those trades through a gateway, or start later with --since", err)
+		case err != nil:
+			return err
+		}
+		outages.note(news)
+		if len(news.Gap.Returned) > 0 {
+			warnOfGap(news.Gap, news.Cursor.Position)
+		}
+		items, reached := c.inPeriod(news)
+		for _, item := range items {
+			if err := c.print(out, item); err != nil {
+				return err
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		// An idle member's position moves with every pong, and writing that would only wear its disk.
+		if c.Cursor != "" && (len(items) > 0 || reached.Epoch() != cursor.Epoch()) {
+			cursor = reached
+			text, _ := cursor.MarshalText()
+			if err := plain.Replace(c.Cursor, append(text, '\n')); err != nil {
+				return fmt.Errorf("--cursor: %w", err)
+			}
+		}
+		if c.ends(news) {
+			break
+		}
+	}
+	return nil
+}
+
+func (c *inboxCommand) ends(news *office.News) bool {
+	return !c.Until.IsZero() && !news.Time.Before(c.Until)
+}
+
+// inPeriod returns the items from --since up to --until, and a cursor that passes no later trade.
+func (c *inboxCommand) inPeriod(news *office.News) (items []*office.Item, reached office.Cursor) {
+	reached = news.Cursor
+	for _, item := range news.Items {
+		switch {
+		case item.Time.Before(c.Since):
+		case c.Until.IsZero() || item.Time.Before(c.Until):
+			items = append(items, item)
+		case item.Position <= reached.Position:
+			reached = office.Cursor{Position: item.Position - 1}
+		}
+	}
+	return items, reached
+}
+
+// firstCursor returns that of the file, unless --after or --since lies further on.
+func (c *inboxCommand) firstCursor(ctx context.Context, member *client.Member) (cursor office.Cursor, _ error) {
+	if c.Cursor != "" {
+		text, err := os.ReadFile(c.Cursor)
+		if err == nil {
+			err = cursor.UnmarshalText(text)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return cursor, code.BadConfig.Errorf("--cursor: %s: %v", c.Cursor, err)
+		}
+	}
+	cursor.Position = max(cursor.Position, c.After)
+	if !c.Since.IsZero() {
+		first, _, err := member.StartOf(ctx, client.Range{Since: c.Since})
+		cursor.Position = max(cursor.Position, max(first, 1)-1)
+		return cursor, err
+	}
+	return cursor, nil
+}
+
+// An outageReporter says on standard error when an outage begins and ends, and now and then that it lasts.
+type outageReporter struct {
+	every  time.Duration
+	warned time.Time // zero while there is no outage
+}
+
+func (r *outageReporter) note(news *office.News) {
+	switch {
+	case news.Outage != nil && time.Since(r.warned) >= r.every:
+		r.warned = time.Now()
+		fmt.Fprintf(os.Stderr, "New trades may be missing: %v. Still trying.\n", news.Outage)
+	case news.Current && !r.warned.IsZero():
+		r.warned = time.Time{}
+		fmt.Fprintf(os.Stderr, "The inbox is up to date again, from the office at %s.\n", news.Office.Address)
+	}
+}

@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/office"
+)
+
+// A feed stops taking news once it holds this much that no caller has acknowledged.
+const (
+	maxFeedItems = 2048
+	maxFeedBytes = 4 << 20
+)
+
+// A feed holds the latest trades of one watch, and cuts them into pages. It keeps those that it has given
+// for as long as it has room, so a caller whose answer was lost, or a second one close behind, needs no other watch.
+type feed struct {
+	base   uint64         // items has all the member's trades after this position, up to the cursor
+	items  []*office.Item // by position; each is read-only, since a page may be on its way out
+	bytes  int
+	latest office.News // without its items
+
+	acknowledged uint64            // the highest position that a caller has asked to go on from
+	returned     map[uint64]uint64 // by the position of a returned trade, the cursor at which a caller was told, or zero
+}
+
+func newFeed(from office.Cursor) *feed {
+	return &feed{base: from.Position, latest: office.News{Cursor: from}, returned: make(map[uint64]uint64)}
+}
+
+// covers reports whether the feed has, or will get, every trade after a position.
+func (f *feed) covers(after uint64) bool { return f.base <= after && after <= f.latest.Cursor.Position }
+
+// indexAfter returns that of the first item after a position.
+func (f *feed) indexAfter(position uint64) int {
+	i, found := slices.BinarySearchFunc(f.items, position, func(item *office.Item, p uint64) int { return cmp.Compare(item.Position, p) })
+	if found {
+		i++
+	}
+	return i
+}
+
+func (f *feed) take(news *office.News) {
+	for _, item := range news.Items {
+		if item.Returned {
+			f.returned[item.Position] = 0
+		}
+		if item.Deal != nil && item.Deal.Ends {
+			f.end(item)
+		}
+		i := f.indexAfter(item.Position)
+		if held := i > 0 && f.items[i-1].Position == item.Position; item.Position > f.base && !held {
+			f.items, f.bytes = slices.Insert(f.items, i, item), f.bytes+len(item.Data)
+		}
+	}
+	for _, position := range news.Gap.Returned {
+		f.returned[position] = 0
+	}
+	f.latest = *news
+	f.latest.Items = nil
+	f.trim()
+}
+
+// end marks the deal that a trade ends, which was live when the office sent it.
+func (f *feed) end(ending *office.Item) {
+	for i, item := range f.items {
+		if item.Kind == deal.KindDeal && item.Deal.ID == ending.Deal.ID && item.EndedBy == 0 {
+			ended := *item
+			ended.EndedBy = ending.Position
+			f.items[i] = &ended
+		}
+	}
+}
+
+func (f *feed) full() bool { return len(f.items) >= maxFeedItems || f.bytes >= maxFeedBytes }
+
+// trim makes room by dropping what has been acknowledged.
+func (f *feed) trim() {
+	for f.full() && f.items[0].Position <= f.acknowledged {
+		f.base, f.bytes = f.items[0].Position, f.bytes-len(f.items[0].Data)
+		f.items[0] = nil
+		f.items = f.items[1:]
+	}
+}
+
+// page returns what the feed has after a position that it covers, and whether that holds news.
+func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news bool) {
+	f.acknowledged = max(f.acknowledged, after)
+	p = InboxPage{Items: []*office.Item{}}
+	for _, item := range f.items[f.indexAfter(after):f.indexAfter(f.latest.Cursor.Position)] {
+		p.add(item, limit)
+		if p.More {
+			p.Time = item.Time
+			break
+		}
+	}
+	if !p.More {
+		p.Cursor, p.Time = f.latest.Cursor.Position, f.latest.Time
+	}
+	news = len(p.Items) > 0 || !lapse.IsZero() && !p.Time.Before(lapse)
+	for position, toldAt := range f.returned {
+		if position <= after && (toldAt == 0 || toldAt == after) { // the second is for a caller whose answer was lost
+			p.Returned, f.returned[position] = append(p.Returned, position), after
+			news = news || toldAt == 0
+		}
+	}
+	slices.Sort(p.Returned)
+	f.trim()
+	return p, news
+}
