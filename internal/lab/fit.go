@@ -15,6 +15,8 @@ import (
 const (
 	// filesPerClient is what a process of the load allows for each of its clients.
 	filesPerClient = 2
+	// filesPerWatch is what it allows for each controller that follows its inbox, whose client may be shared.
+	filesPerWatch = 1
 	// connectionsPerClient is what the gateways together allow for each, with one of them down.
 	connectionsPerClient = 1.25
 	// otherFiles is left in each process for everything else.
@@ -23,15 +25,29 @@ const (
 
 func controllers(w *workload.Workload) int { return max(load.LeastControllers, w.Controllers) }
 
-// A Plan is the least number of processes that can hold a workload's real clients.
+// A Plan is the least number of processes that can hold a workload's real clients and watches.
 type Plan struct{ LoadParts, Gateways int }
 
 // PlanFor goes by this process's limit on open files, and takes the gateways' for the same.
-func PlanFor(w *workload.Workload) Plan { return planWithin(w, fileLimit()) }
+func PlanFor(w *workload.Workload, realClients bool) Plan {
+	if realClients {
+		return planWithin(w, fileLimit())
+	}
+	return Plan{LoadParts: partsWithin(w, 0, fileLimit())}
+}
+
+// partsWithin returns how many parts a load needs, if each controller's client takes so many files.
+func partsWithin(w *workload.Workload, files, limit int) int {
+	if w.Hearing {
+		files += filesPerWatch
+	}
+	room := max(1, limit-otherFiles)
+	return max(1, (files*controllers(w)+room-1)/room)
+}
 
 func planWithin(w *workload.Workload, limit int) Plan {
 	clients, room := float64(controllers(w)), float64(max(1, limit-otherFiles))
-	p := Plan{LoadParts: int(math.Ceil(filesPerClient * clients / room)), Gateways: 1}
+	p := Plan{LoadParts: partsWithin(w, filesPerClient, limit), Gateways: 1}
 	if connectionsPerClient*clients > room {
 		p.Gateways = 1 + int(math.Ceil(connectionsPerClient*clients/room))
 	}
@@ -53,10 +69,14 @@ func (e *Experiment) Fits(parts int) error {
 	if err := e.fitsSites(); err != nil {
 		return err
 	}
-	if !e.RealClients {
-		return nil
+	if e.RealClients {
+		return fitsWithin(e.Workload, fileLimit(), Plan{parts, len(e.Cluster.Genesis.Gateways)})
 	}
-	return fitsWithin(e.Workload, fileLimit(), Plan{parts, len(e.Cluster.Genesis.Gateways)})
+	if need := PlanFor(e.Workload, false).LoadParts; parts < need {
+		return code.BadConfig.Errorf("the watches of %d controllers need at least %d parts of the load, since a process may have %d open files, but there are %d",
+			controllers(e.Workload), need, fileLimit(), parts)
+	}
+	return nil
 }
 
 func fitsWithin(w *workload.Workload, limit int, have Plan) error {

@@ -57,7 +57,7 @@ func (r run) hearing() {
 		r.heardItem(item, ended)
 	}
 	r.Checked("heard", len(r.Heard))
-	for _, p := range r.FailedPolls {
+	for _, p := range r.Outages {
 		if failure := r.Failure(p.Outcome); failure.Code == code.BadInbox {
 			r.Add(heardFalse, "to controller %d: %s", p.Member, failure.Example)
 		}
@@ -73,7 +73,7 @@ func (r run) hearing() {
 			continue
 		}
 		for _, party := range [...]int32{t.From, t.To} {
-			// A member that has not yet asked for a trade has not missed it. The report counts that trade as unheard.
+			// A member whose watch has not got as far as a trade has not missed it. The report counts that trade as unheard.
 			w := watches[party]
 			if !heard[told{party, position}] && (w.Cursor >= position || savedBefore(t, w.Part, w.Whole)) {
 				r.Add(missed, "%x, at %d, of controller %d", id, position, party)

@@ -11,7 +11,7 @@ import (
 )
 
 // heardWell returns a run of two deals between controllers 1 and 2, and a cancellation of the first at position 3.
-// Each is saved a second after the last. Both parties hear of each in a poll of its own, controller 1 in Heard[2*i].
+// Each is saved a second after the last. Both parties hear of each in news of its own, controller 1 in Heard[2*i].
 func heardWell() (*history.History, *Order) {
 	h, order := &history.History{Failures: []history.Failure{{Code: code.BadInbox}, {Code: code.Unavailable}}}, new(Order)
 	for i := range uint64(3) {
@@ -61,8 +61,8 @@ func TestEachCheckOfHearingCanFail(t *testing.T) {
 		{heardFalse, func(h *history.History) { h.Heard[0].Got.Body[1]++ }},
 		{heardFalse, func(h *history.History) { h.Heard[0].Kind = history.Other }},
 		{heardFalse, func(h *history.History) { h.Heard[0].Position = 9 }},
-		{heardFalse, func(h *history.History) { h.FailedPolls = []history.FailedPoll{{Outcome: 1}} }},
-		{"", func(h *history.History) { h.FailedPolls = []history.FailedPoll{{Outcome: 2}} }},
+		{heardFalse, func(h *history.History) { h.Outages = []history.Outage{{Outcome: 1}} }},
+		{"", func(h *history.History) { h.Outages = []history.Outage{{Outcome: 2}} }},
 		{shown, func(h *history.History) { h.Heard[0].Member = 3 }},
 		{shownAsLive, func(h *history.History) { h.Heard[0].Through = 3 }},
 		{shownAsLive, func(h *history.History) { h.Heard[0].Asked = justAfterTheEnding }},

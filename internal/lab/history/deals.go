@@ -83,9 +83,9 @@ func (b *Bodies) Sale(start time.Time, t *Trade) Sale {
 // Heard is one item that a member's inbox gave, once the member had verified and opened it.
 type Heard struct {
 	Member      int32
-	Part        int32 // of the load; its clock gave the times
-	Asked, Done time.Duration
-	Through     uint64 // the last position that the same answer gave
+	Part        int32         // of the load; its clock gave the times
+	Asked, Done time.Duration // when the watch last dialled an office, and when it gave the item
+	Through     uint64        // the cursor that came with it
 	Position    uint64
 	ID          ID
 	Kind        Kind
@@ -97,14 +97,14 @@ type Heard struct {
 // A Watch is how far one member had followed its inbox by the end.
 type Watch struct {
 	Member, Part int32
-	Cursor       uint64        // the last position that it was given
-	Whole        time.Duration // when it last asked and got a whole answer, or zero if it never did
+	Cursor       uint64        // up to which it was told that it had all its trades
+	Whole        time.Duration // it was told that it had all that had a receipt by then
 }
 
-// A FailedPoll is a question to an office that got no whole answer. The member then turned to another.
-type FailedPoll struct {
+// An Outage is a watch's report that its office has failed, or is behind.
+type Outage struct {
 	Member  int32
-	Next    int32 // the site of the office that it turned to
+	Next    int32 // the site of the office that the member then turned to, or stayed with
 	Done    time.Duration
 	Outcome Outcome
 }

@@ -31,10 +31,10 @@ type History struct {
 	Receipts []Receipt // a sample
 	Failures []Failure // indexed by Outcome, less one
 
-	Heard       []Heard
-	Watches     []Watch
-	FailedPolls []FailedPoll
-	Calls       uint64 // by members to gateways, to save and hear of their trades
+	Heard   []Heard
+	Watches []Watch
+	Outages []Outage
+	Calls   uint64 // by members to gateways, to save and hear of their trades
 
 	Bad      []BadTrade
 	Setbacks map[Setback]int // attempts at an honest trade that failed, whatever came of it
@@ -162,7 +162,7 @@ func (h *History) Merge(part *History) error {
 	h.Trades = appendEach(h.Trades, part.Trades, func(t *Trade) { translate(&t.Outcome) })
 	h.Resends = appendEach(h.Resends, part.Resends, func(t *Trade) { translate(&t.Outcome) })
 	h.Endings = appendEach(h.Endings, part.Endings, func(t *Trade) { translate(&t.Outcome) })
-	h.FailedPolls = appendEach(h.FailedPolls, part.FailedPolls, func(p *FailedPoll) { translate(&p.Outcome) })
+	h.Outages = appendEach(h.Outages, part.Outages, func(p *Outage) { translate(&p.Outcome) })
 	h.Heard, h.Watches, h.Calls = append(h.Heard, part.Heard...), append(h.Watches, part.Watches...), h.Calls+part.Calls
 	h.Lookups = appendEach(h.Lookups, part.Lookups, func(l *Lookup) { translate(&l.Outcome) })
 	h.Reads = appendEach(h.Reads, part.Reads, func(r *Read) { translate(&r.Outcome) })

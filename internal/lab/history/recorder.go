@@ -89,11 +89,11 @@ func (r *Recorder) Heard(items []Heard) {
 	})
 }
 
-// FailedPoll records why an inbox gave no whole answer.
-func (r *Recorder) FailedPoll(p FailedPoll, err error) {
+// Outage records why a watch may be missing trades.
+func (r *Recorder) Outage(p Outage, err error) {
 	r.add(err, func(done time.Duration, o Outcome) {
 		p.Done, p.Outcome = done, o
-		r.h.FailedPolls = append(r.h.FailedPolls, p)
+		r.h.Outages = append(r.h.Outages, p)
 	})
 }
 

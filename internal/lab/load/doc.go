@@ -42,8 +42,8 @@
 // A deal goes as in docs/billing.md: deal.ProposeOnce by its maker, and deal.AcceptUnder by its taker, each under a new
 // dated key. The outboxes lie in /dev/shm. If the maker's real client is in another part, a shared client signs for it.
 //
-// With hearing, every controller asks an office for its inbox once a second, and so rebuilds the trades that it made
-// as well as those that it got. It begins with the office of its own site, and turns to the next after any failure.
-// A part has at most 256 questions under way at each office. If that is too few, members ask less often, and the
-// waits show it. Once the load is over, a member stops as soon as it has heard all that the schedule holds for it.
+// With hearing, every controller keeps a watch open, which is connected before the clock starts. So it verifies the trades
+// that it made as well as those that it got. It prefers the office of its own site, and fails over as the SDK does.
+// A watch takes an open file, so the lab starts enough parts for those too, with or without real clients.
+// Once the load is over, a member stops as soon as it has heard all that the schedule holds for it.
 package load

@@ -2,12 +2,15 @@ package load
 
 import (
 	"context"
-	"errors"
-	"math"
-	"math/rand/v2"
+	"fmt"
+	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
@@ -17,23 +20,63 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-const (
-	// pollEvery is the time from one question of a member to the next. It is half of the wait that the grid's workloads allow.
-	pollEvery = time.Second
-	// pollsPerOffice bounds a part's questions that are under way at one office, since each takes a connection and a
-	// port. Members that find no room ask later, and the time counts in full.
-	pollsPerOffice = 256
-)
+// blockLead is well over how far a block's time may lie ahead of the clock of the load.
+const blockLead = 5 * time.Second
 
-// A watcher is a member that follows its inbox.
-type watcher struct {
-	history.Watch
-	site int // of the office that it asks
-	owed int // how many of its trades on the schedule it has yet to hear of
+// A hearing is a part's watchers. Every controller has one in exactly one part.
+type hearing struct {
+	watchers []*watcher
+	running  sync.WaitGroup
+	stop     func()
+	begun    chan struct{} // closed when the Load has its Session
+	sent     atomic.Bool   // this part has no more to save
+	over     atomic.Int64  // the time since the start from which no part saves anything, or zero until then
+	answered atomic.Int64  // when some watcher last had news from an office
 }
 
-// newWatchers returns this part's. Every controller has one in exactly one part.
-func (l *Load) newWatchers() (watchers []*watcher) {
+// A watcher is a member that follows its inbox, as docs/billing.md does.
+type watcher struct {
+	history.Watch
+	watch *office.Watch
+	stop  func()
+	owed  atomic.Int64 // how many of its trades on the schedule it has yet to hear of
+
+	site   int       // of the office that it dialled last
+	dialed time.Time // when it did so
+	outage error     // not yet recorded, since the member has yet to turn to another office
+}
+
+// openWatches returns once each of the part's watchers is connected, as a controller that is running would be.
+func (l *Load) openWatches(ctx context.Context) error {
+	end, err := l.shared[0].Member(l.Members[0]).End(ctx)
+	if err != nil {
+		return fmt.Errorf("finding where the members' inboxes end: %w", err)
+	}
+	h := &l.hearing
+	var watching context.Context
+	watching, h.stop = context.WithCancel(context.WithoutCancel(ctx))
+	h.begun, h.watchers = make(chan struct{}), l.newWatchers(end-1)
+
+	opening, ctx := errgroup.WithContext(ctx)
+	opening.SetLimit(watchesPerCore * runtime.GOMAXPROCS(0))
+	for _, w := range h.watchers {
+		opening.Go(func() error {
+			opened := make(chan error, 1)
+			watching, stop := context.WithCancel(watching) // as in a crew, so that watchers share no lock
+			w.stop = stop
+			h.running.Go(func() { l.follow(watching, w, opened) })
+			select {
+			case err := <-opened:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
+	return opening.Wait()
+}
+
+func (l *Load) newWatchers(after uint64) (watchers []*watcher) {
 	owed := make([]int, len(l.Members))
 	for t := range l.Workload.Trades() {
 		owed[t.From] += t.OnLedger()
@@ -42,118 +85,156 @@ func (l *Load) newWatchers() (watchers []*watcher) {
 		}
 	}
 	for _, member := range l.residents {
-		if l.RealClients || int(member)%l.Parts == l.Part {
-			watchers = append(watchers, &watcher{Watch: history.Watch{Member: member, Part: int32(l.Part)}, site: l.Workload.SiteOf(int(member)), owed: owed[member]})
+		if l.Part < l.Parts && (l.RealClients || int(member)%l.Parts == l.Part) {
+			w := &watcher{Watch: history.Watch{Member: member, Part: int32(l.Part), Cursor: after}}
+			w.owed.Store(int64(owed[member]))
+			w.watch = l.officesOf(w).Watch(office.Cursor{Position: after})
+			watchers = append(watchers, w)
 		}
 	}
 	return watchers
 }
 
-// A hearing is what a part's watchers share.
-type hearing struct {
-	*Load
-	room     []chan struct{} // a semaphore for each office
-	over     atomic.Int64    // the time since the start from which no part saves anything
-	answered atomic.Int64    // when some watcher last had a whole answer
+// officesOf returns a watcher's client, which prefers the office of the member's own site.
+func (l *Load) officesOf(w *watcher) *office.Client {
+	home, contacts := l.Workload.SiteOf(int(w.Member)), make([]office.Contact, len(l.Offices))
+	for site, address := range l.Offices {
+		contacts[site] = office.Contact{Address: address, Priority: 1}
+	}
+	contacts[home].Priority = 0
+	dial := l.dialFrom(home)
+	if dial == nil {
+		dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	c := office.New(l.members[w.Member], contacts[0], contacts[1:]...)
+	c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		w.site, w.dialed = slices.Index(l.Offices, address), time.Now()
+		l.recordOutage(w)
+		return dial(ctx, address)
+	}
+	return c
 }
 
-// hearAll has every watcher follow its inbox until it has heard all that it will. That may take longer than the drain,
-// for as long as some office answers: the delay is reported, and every trade is checked.
-func (l *Load) hearAll(ctx context.Context, sent <-chan struct{}) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	h := &hearing{Load: l}
-	for range l.Offices {
-		h.room = append(h.room, make(chan struct{}, pollsPerOffice))
+// follow runs a watcher. It sends opened one result, and then waits for the load to begin.
+func (l *Load) follow(ctx context.Context, w *watcher, opened chan<- error) {
+	began := time.Now()
+	for news, err := range w.watch.Follow(ctx) {
+		if err == nil && !news.Current && time.Since(began) > warmTimeout {
+			err = fmt.Errorf("no office is up to date (%v)", news.Outage)
+		}
+		switch {
+		case opened != nil && err != nil:
+			opened <- fmt.Errorf("opening the watch of controller %d: %w", w.Member, err)
+			return
+		case opened != nil && news.Current:
+			close(opened)
+			opened = nil
+			select {
+			case <-l.hearing.begun:
+			case <-ctx.Done():
+				return
+			}
+		case opened != nil, ctx.Err() != nil && err != nil:
+		case err != nil:
+			l.recordOutage(w)
+			w.outage = err
+		default:
+			l.hear(w, news)
+		}
 	}
-	h.over.Store(math.MaxInt64)
+	if opened == nil {
+		l.recordOutage(w)
+		l.record.Watch(w.Watch)
+	}
+}
+
+func (l *Load) recordOutage(w *watcher) {
+	if w.outage != nil {
+		l.record.Outage(history.Outage{Member: w.Member, Next: int32(w.site)}, w.outage)
+		w.outage = nil
+	}
+}
+
+// hear records some news, and stops the watcher if it has now heard all that it will.
+func (l *Load) hear(w *watcher, news *office.News) {
+	h, now := &l.hearing, time.Since(l.Start)
+	var items []history.Heard
+	for _, item := range news.Items {
+		if item.Position < l.First {
+			continue
+		}
+		got := l.contentOf(item.Author, item.To, item.Data)
+		items = append(items, history.Heard{
+			Member: w.Member, Part: w.Part, Asked: w.dialed.Sub(l.Start), Done: now, Through: news.Cursor.Position,
+			Position: item.Position, ID: item.ID, Kind: kindOf(item.Kind), Got: got, Repeats: item.Repeats, EndedBy: item.EndedBy,
+		})
+		if got.From >= 0 && int(got.From) < l.Workload.Honest() {
+			w.owed.Add(-1)
+		}
+	}
+	if len(items) > 0 {
+		l.record.Heard(items)
+	}
+	w.Cursor = news.Cursor.Position
+	if news.Time.After(l.Start) {
+		w.Whole = news.Time.Sub(l.Start) - blockLead
+	}
+	l.recordOutage(w)
+	w.outage = news.Outage
+	if len(items) > 0 {
+		h.answered.Store(int64(now))
+	}
+	over := time.Duration(h.over.Load())
+	if h.sent.Load() && w.owed.Load() <= 0 || over > 0 && w.Whole >= over {
+		w.stop()
+	}
+}
+
+// hearAll returns once every watcher has heard all that it will. That may take longer than the drain,
+// for as long as some office gives trades: the delay is reported, and every trade is checked.
+func (l *Load) hearAll(ctx context.Context, sent <-chan struct{}) {
+	h := &l.hearing
+	if h.begun == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	close(h.begun)
 	go func() {
-		defer stop()
+		defer h.stop()
 		<-sent
+		h.sent.Store(true)
+		for _, w := range h.watchers {
+			if w.owed.Load() <= 0 {
+				w.stop()
+			}
+		}
 		if l.Parts > 1 {
 			follow.Sleep(ctx, l.Workload.Duration()+Drain-time.Since(l.Start))
 		}
-		h.over.Store(int64(time.Since(l.Start)))
-		for follow.Sleep(ctx, pollEvery) {
-			if time.Since(l.Start)-time.Duration(max(h.over.Load(), h.answered.Load())) > workload.HearAgainWithin {
+		// A member that is still owed a trade, which may never have been saved, waits until the ledger's time rules it out.
+		over := time.Since(l.Start)
+		h.over.Store(int64(over))
+		for _, w := range h.watchers {
+			w.watch.Expect(l.Start.Add(over + blockLead))
+		}
+		for follow.Sleep(ctx, time.Second) {
+			if time.Since(l.Start)-max(over, time.Duration(h.answered.Load())) > workload.HearAgainWithin {
 				return
 			}
 		}
 	}()
-	var watching sync.WaitGroup
-	for _, w := range l.watchers {
-		watching.Go(func() {
-			ctx, cancel := context.WithCancel(ctx) // as in a crew, so that watchers share no lock
-			defer cancel()
-			h.follow(ctx, w)
-			l.record.Watch(w.Watch)
-		})
-	}
-	watching.Wait()
+	h.running.Wait()
 }
 
-// follow polls until the member is owed nothing after the load, or has had an answer since the last trade was saved.
-func (h *hearing) follow(ctx context.Context, w *watcher) {
-	w.Cursor = h.First - 1
-	for next := h.Start.Add(rand.N(pollEvery)); follow.Sleep(ctx, time.Until(next)); {
-		room := h.room[w.site]
-		select {
-		case room <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		now := time.Since(h.Start)
-		if w.owed <= 0 && now > h.Workload.Duration() {
-			<-room
-			return
-		}
-		next = time.Now().Add(pollEvery)
-		last := int64(now) > h.over.Load()
-		err := h.poll(ctx, w)
-		<-room
-		if err != nil && ctx.Err() == nil {
-			w.site = (w.site + 1) % len(h.Offices)
-			h.record.FailedPoll(history.FailedPoll{Member: w.Member, Next: int32(w.site)}, err)
-		}
-		answered := err == nil || errors.Is(err, office.ErrBadInbox) // the check reports a false answer, and a repeat would not mend it
-		if last && answered {
-			return
-		}
+// close ends the watchers of a load that has not run.
+func (h *hearing) close() {
+	if h.stop != nil {
+		h.stop()
+		h.running.Wait()
 	}
-}
-
-// poll asks for all that is new in the member's inbox, as docs/billing.md does, and records it.
-func (h *hearing) poll(ctx context.Context, w *watcher) (failure error) {
-	c := office.New(h.members[w.Member], office.Contact{Address: h.Offices[w.site]})
-	c.Dial = h.dialFrom(h.Workload.SiteOf(int(w.Member)))
-	asked := time.Since(h.Start)
-	var items []history.Heard
-	for item, err := range c.Inbox(ctx, office.Query{After: w.Cursor}) {
-		if err != nil {
-			failure = err
-			break
-		}
-		got := h.contentOf(item.Author, item.To, item.Data)
-		items = append(items, history.Heard{
-			Member: w.Member, Part: w.Part, Asked: asked, Done: time.Since(h.Start),
-			Position: item.Position, ID: item.ID, Kind: kindOf(item.Kind), Got: got, Repeats: item.Repeats, EndedBy: item.EndedBy,
-		})
-		w.Cursor = item.Position
-		if got.From >= 0 && int(got.From) < h.Workload.Honest() {
-			w.owed--
-		}
-	}
-	for i := range items {
-		items[i].Through = w.Cursor
-	}
-	if len(items) > 0 {
-		h.record.Heard(items)
-	}
-	if failure == nil {
-		w.Whole = asked
-		h.answered.Store(int64(time.Since(h.Start)))
-	}
-	return failure
 }
 
 func kindOf(kind energy.Kind) history.Kind {

@@ -20,13 +20,13 @@
 //   - settlement_lag_ms: The longest from a trade's receipt to its line in settlement. Settlement may outlast the
 //     drain, as long as it moves.
 //   - heard: Trades that their counterparty got from its inbox, verified and opened. A saved trade that is never
-//     heard fails the run. Hearing may outlast the drain, as long as some office answers.
+//     heard fails the run. Hearing may outlast the drain, as long as some office gives trades.
 //   - heard_p99_ms: The highest p99, in any 10 s, of the time from when a trade was due until it was heard.
 //     heard_p50_ms is the median of the whole run. Both leave out the trades of heard_apart.
 //   - heard_apart, heard_again_ms: When a fault strikes an office, the trades of its watchers that were unheard then,
 //     or fell due in the next 75 s, are judged apart. The longest that one of them went unheard after the fault began
 //     must be 75 s at most.
-//   - failed_polls: Questions to an office that got no whole answer, by code.
+//   - outages: Watches' reports that an office has failed or is behind, by code.
 //   - ended: Deals that their parties cancelled.
 //   - calls_per_trade: Members' calls to gateways for each saved trade, with retries and all that hearing takes. It
 //     leaves out the workload's reads, resends, cancellations, cheats and settlement, and the calls of offices.

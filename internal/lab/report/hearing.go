@@ -21,7 +21,7 @@ type Hearing struct {
 	HeardApart   int    `json:"heard_apart"`
 	HeardAgainMs Figure `json:"heard_again_ms"` // the longest wait of those, from the fault on
 
-	FailedPolls map[code.Code]int `json:"failed_polls,omitempty"`
+	Outages map[code.Code]int `json:"outages,omitempty"`
 }
 
 func (r *Report) addDeals(run Run) {
@@ -42,9 +42,9 @@ func (r *Report) addDeals(run Run) {
 
 func (r *Report) addHearing(run Run) {
 	h, load := run.History, run.Workload.Duration()
-	r.Hearing = &Hearing{FailedPolls: make(map[code.Code]int)}
-	for _, p := range h.FailedPolls {
-		r.FailedPolls[h.Failure(p.Outcome).Code]++
+	r.Hearing = &Hearing{Outages: make(map[code.Code]int)}
+	for _, p := range h.Outages {
+		r.Outages[h.Failure(p.Outcome).Code]++
 	}
 	heardAt := make(map[history.ID]time.Duration, len(h.Heard)/2)
 	for _, item := range h.Heard {
@@ -53,7 +53,7 @@ func (r *Report) addHearing(run Run) {
 		}
 	}
 
-	outages, unheard := outagesOf(run), 0
+	struckAt, unheard := strikesOf(run), 0
 	waits := make([][]Figure, load/time.Second+1)
 	for _, t := range h.Trades {
 		waited := endless
@@ -64,7 +64,7 @@ func (r *Report) addHearing(run Run) {
 		} else if t.Outcome == history.OK {
 			unheard++
 		}
-		if began, struck := outages.over(t.To, t.Due, waited); struck && t.Outcome == history.OK {
+		if began, struck := struckAt.over(t.To, t.Due, waited); struck && t.Outcome == history.OK {
 			r.HeardApart++
 			r.HeardAgainMs = max(r.HeardAgainMs, waited-millis(max(0, began-t.Due)))
 			continue
@@ -90,17 +90,17 @@ func (r *Report) addHearing(run Run) {
 	}
 }
 
-// outages has, for each member whose office a fault struck, the times at which those faults began.
-type outages map[int32][]time.Duration
+// strikes has, for each member whose office a fault struck, the times at which those faults began.
+type strikes map[int32][]time.Duration
 
-func outagesOf(run Run) outages {
-	h, found := run.History, make(outages)
+func strikesOf(run Run) strikes {
+	h, found := run.History, make(strikes)
 	for _, f := range h.Faults {
 		if !slices.ContainsFunc(run.Offices, f.Befell) {
 			continue
 		}
-		moved := make(map[int32]int) // the site of the office that a member was asking, if a poll had failed by then
-		for _, p := range h.FailedPolls {
+		moved := make(map[int32]int) // the site of the office that a member was watching, if it had had an outage by then
+		for _, p := range h.Outages {
 			if p.Done < f.Began {
 				moved[p.Member] = int(p.Next)
 			}
@@ -119,8 +119,8 @@ func outagesOf(run Run) outages {
 }
 
 // over returns when a fault struck the member's office, if a trade was then unheard, or fell due within the time that the member has to hear again.
-func (o outages) over(member int32, due time.Duration, waited Figure) (began time.Duration, struck bool) {
-	for _, began := range o[member] {
+func (s strikes) over(member int32, due time.Duration, waited Figure) (began time.Duration, struck bool) {
+	for _, began := range s[member] {
 		if millis(due)+waited > millis(began) && due < began+workload.HearAgainWithin {
 			return began, true
 		}

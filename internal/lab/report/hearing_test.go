@@ -47,7 +47,7 @@ func strike(run Run, office string) Run {
 
 func TestHearing(t *testing.T) {
 	movedAway := strike(heardAt(deaf(30*time.Second)), "office1")
-	movedAway.History.FailedPolls = []history.FailedPoll{{Member: 3, Next: 0, Done: time.Second, Outcome: 1}}
+	movedAway.History.Outages = []history.Outage{{Member: 3, Next: 0, Done: time.Second, Outcome: 1}}
 	for name, c := range map[string]struct {
 		run        Run
 		heard      int

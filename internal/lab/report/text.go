@@ -43,8 +43,8 @@ func (r *Report) WriteText(w io.Writer) error {
 		if h.HeardApart > 0 {
 			line("heard apart", "%d by members whose office was struck, within %v ms", h.HeardApart, h.HeardAgainMs)
 		}
-		if len(h.FailedPolls) > 0 {
-			line("failed polls", "%v", h.FailedPolls)
+		if len(h.Outages) > 0 {
+			line("outages of watches", "%v", h.Outages)
 		}
 		line("offices", "%v µs a trade, and at most %v MB", r.CPUUsPerTrade.Office, r.PeakRSSMB.Office)
 	}
