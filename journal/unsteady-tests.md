@@ -110,3 +110,17 @@ No test had checked the answer of that moment on purpose, and `TestAGatewayClaim
 A loop of the gateway's tests died with `send on synctest channel from outside bubble`, in Go's resolver. A test's roster listed another gateway at `g:1`, and the gateway under test dialled that with real sockets when it lacked a roster.
 The resolver makes a channel at its first use. That then belongs to one simulation, and the next look-up from anywhere else is fatal. Five rounds of the tests of rosters were enough to see it again.
 The rig's gateways now dial nothing unless the test gives them sockets. `GODEBUG=netdns=2` prints each look-up, and those tests make none any more.
+
+## Pauses at random
+
+**The problem.** The rule had been to repeat each new test twenty times on busy cores. The test of the stranger, above, shows that this is too weak: its bad moment lasts microseconds, and a thread is seldom preempted just there.
+
+| How that test was run, before its fix | Failures |
+|---|---|
+| As it is, twelve processes on six cores, each with `GOMAXPROCS` at 32 | 0 of 1,800 |
+| With a delay of 150 ms put by hand at the suspected place | Every run, but one must know the place |
+| With pauses at random at 3,049 places | 6 of 60 |
+
+`tools/jitter` puts a pause before each lock, store, send, close and log line, and at the start of each goroutine. The pause stops the thread and does not sleep by Go's clock, so it also works in simulated time and under a mutex.
+Each place pauses at most twice a second. We did not try a fixed chance for each passage, since that would spend all the time in hot loops.
+`make test` does not use it, because its failures come by chance too, and they are for a developer to trace.
