@@ -54,6 +54,11 @@ func answersIn(ctx context.Context, b *books.Books, through uint64) (all []strin
 		}))
 	}
 	note(b.Inbox(ctx, "bob", office.Query{Since: markettest.Now.Add(time.Millisecond)}, through))
+	news, err := b.News(ctx, 0, through)
+	for _, e := range news {
+		fmt.Fprintln(&text, *e)
+	}
+	note(nil, err)
 	return all
 }
 

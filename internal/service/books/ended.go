@@ -48,7 +48,7 @@ func (k *knownEndings) charge(d delivery, e *endingsOf, count int) {
 }
 
 // links returns, for each trade that accepts a deal, the position that accepted it first if that is another,
-// and the one up to through that ended it. through must be no later than the view's position.
+// and the one up to through that ended it. The view must have reached through.
 func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, endedBy []int64, _ error) {
 	sales, err := v.salesOf(trades)
 	if err != nil {
@@ -76,6 +76,9 @@ func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, e
 }
 
 func (k *knownEndings) endedBy(v *view, sold *sale, through, returns int64) (int64, error) {
+	if v.trusting { // unchecked rows must not outlive their view
+		return v.endedBy(sold, through)
+	}
 	e := k.of(sold.delivery)
 	e.mu.Lock()
 	defer e.mu.Unlock()

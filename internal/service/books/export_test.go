@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
 const MaxCommit = maxCommit
@@ -17,6 +18,24 @@ func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []d
 	}
 	return b.commit(ctx, batch)
 }
+
+func (b *Books) Page(ctx context.Context, span watchers.Span) (watchers.Page, error) {
+	return b.page(ctx, span)
+}
+
+// News returns the entries that all watchers get for the trades after a position, and up to another.
+func (b *Books) News(ctx context.Context, after, through uint64) (entries []*watchers.Entry, _ error) {
+	err := b.read(ctx, func(v *view) error {
+		trades, err := v.tradesBetween(after, through)
+		if err == nil {
+			entries, err = b.entries(v, trades, through)
+		}
+		return err
+	})
+	return entries, err
+}
+
+var Suspects = suspects
 
 // SkipTo moves empty books to a position, as if the trades before it concerned nobody.
 func (b *Books) SkipTo(position uint64) error {

@@ -98,7 +98,7 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 			if len(trades) > 0 {
 				next.TimeMs = max(next.TimeMs, uint64(trades[len(trades)-1].timeMs))
 			}
-			if news.Entries, err = b.watched(v, trades, through); err != nil || returned == state.comeback {
+			if news.Entries, err = b.entries(v, trades, through); err != nil || returned == state.comeback {
 				return err
 			}
 			next.comeback = returned
@@ -145,7 +145,7 @@ func (f *feed) returnedSince(v *view, after, last int64, through uint64) ([]*wat
 			positions = append(positions, c.position)
 		}
 	}
-	return f.books.watchedAt(v, positions, through)
+	return f.books.entriesAt(v, positions, through)
 }
 
 // retiredBetween returns the keys that the rosters after one number, and up to another, have retired.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
@@ -13,8 +12,13 @@ import (
 func (b *Books) Inbox(ctx context.Context, member string, q office.Query, through uint64) (page []office.Entry, _ error) {
 	err := b.read(ctx, func(v *view) error {
 		positions, err := v.selected(member, q, through)
-		if err == nil {
-			page, err = v.entries(positions, int64(through))
+		if err != nil {
+			return err
+		}
+		entries, err := b.entriesAt(v, positions, through)
+		for _, e := range entries {
+			links := office.Links{Repeats: e.Repeats, EndedBy: e.EndedBy}
+			page = append(page, office.Entry{Position: e.Position, ID: e.ID, Time: time.UnixMilli(int64(e.TimeMs)).UTC(), Links: links})
 		}
 		return err
 	})
@@ -42,32 +46,6 @@ func (v *view) selected(member string, q office.Query, through uint64) (page []i
 		if len(page) >= officeapi.InboxPage {
 			return page[:officeapi.InboxPage], nil
 		}
-	}
-	return page, nil
-}
-
-func (v *view) entries(positions []int64, through int64) (page []office.Entry, _ error) {
-	trades, err := v.tradesAt(positions...)
-	if err != nil {
-		return nil, err
-	}
-	sales, err := v.salesOf(trades)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range trades {
-		e := office.Entry{Position: uint64(t.position), ID: client.ID(t.id), Time: time.UnixMilli(t.timeMs).UTC()}
-		if sold, sells := sales[t.position]; sells {
-			endedBy, err := v.endedBy(&sold, through)
-			if err != nil {
-				return nil, err
-			}
-			e.EndedBy = uint64(endedBy)
-			if sold.position < t.position {
-				e.Repeats = uint64(sold.position)
-			}
-		}
-		page = append(page, e)
 	}
 	return page, nil
 }

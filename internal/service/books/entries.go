@@ -1,6 +1,6 @@
 package books
 
-// These are the reads that watches make. They give what the inbox gives, with the names of both parties.
+// These are the reads that watches make. The inbox gives the same entries, without the parties' names.
 
 import (
 	"context"
@@ -19,8 +19,8 @@ const (
 	maxNews = 8192
 )
 
-// watched returns the entries of those trades that name a member, as of a position.
-func (b *Books) watched(v *view, trades []trade, through uint64) ([]*watchers.Entry, error) {
+// entries returns those of the trades that name a member, as of a position.
+func (b *Books) entries(v *view, trades []trade, through uint64) ([]*watchers.Entry, error) {
 	trades = slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return !t.named() })
 	if len(trades) == 0 {
 		return nil, nil
@@ -41,12 +41,12 @@ func (b *Books) watched(v *view, trades []trade, through uint64) ([]*watchers.En
 
 func (t *trade) named() bool { return t.author != "" || t.counterparty != "" }
 
-func (b *Books) watchedAt(v *view, positions []int64, through uint64) ([]*watchers.Entry, error) {
+func (b *Books) entriesAt(v *view, positions []int64, through uint64) ([]*watchers.Entry, error) {
 	trades, err := v.tradesAt(positions...)
 	if err != nil {
 		return nil, err
 	}
-	return b.watched(v, trades, through)
+	return b.entries(v, trades, through)
 }
 
 // tradesBetween returns all trades after one position and up to another, which the books have reached.
@@ -84,7 +84,7 @@ func (b *Books) page(ctx context.Context, span watchers.Span) (page watchers.Pag
 				break
 			}
 		}
-		page.Entries, err = b.watchedAt(v, positions, span.Through)
+		page.Entries, err = b.entriesAt(v, positions, span.Through)
 		return err
 	})
 	return page, err
@@ -104,7 +104,7 @@ func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, wri
 		}
 		positions := slices.Concat(certain, possible)
 		slices.Sort(positions)
-		entries, err = b.watchedAt(v, slices.Compact(positions), span.Through)
+		entries, err = b.entriesAt(v, slices.Compact(positions), span.Through)
 		entries = slices.DeleteFunc(entries, func(e *watchers.Entry) bool {
 			_, isCertain := slices.BinarySearch(certain, int64(e.Position))
 			return !isCertain && e.TimeMs < proofsFromMs
