@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/ops/cli"
+	"tidewater.example/sealed/internal/service/books/watchers"
 	"tidewater.example/sealed/internal/service/daemon"
 )
 
@@ -66,6 +67,7 @@ For example:
   sealed submit --profile run/members/m0 --to m1 trade.txt`
 
 func main() {
+	watchers.RunIfWorker()
 	if len(os.Args) == 2 && os.Args[1] == daemon.EraserArgument {
 		if err := daemon.RunEraser(); err != nil {
 			fmt.Fprintln(os.Stderr, "sealed:", err)
