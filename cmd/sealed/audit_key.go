@@ -173,8 +173,7 @@ func (c *memberExportAuditKeys) Run(ctx context.Context) error {
 
 // export writes one key's file, unless an earlier run has.
 func (c *memberExportAuditKeys) export(secret *client.AuditSecret) error {
-	public := secret.Public()
-	path := filepath.Join(c.Out, fmt.Sprintf("audit-%x.key", public[:8]))
+	public, path := secret.Public(), config.AuditKeyPath(c.Out, secret)
 	if kept, err := config.LoadAuditKey(path); err != nil || kept.Public() != public {
 		if err := config.SaveAuditKey(path, secret); err != nil {
 			return err

@@ -21,6 +21,7 @@ const sitesFile = "sites.json"
 // Unless the options name the number of gateways, each site gets the same number, and there are at least leastGateways.
 func Create(dir string, o devnet.Options, w *workload.Workload, leastGateways int) (*devnet.Cluster, error) {
 	sites := w.SiteLayout()
+	o.NoAuditKey = w.NoAuditKey
 	o.Members, o.Sites, o.Office = max(o.Members, w.Controllers), sites.Count, w.Hearing
 	if o.Gateways == 0 {
 		least := max(2, leastGateways, len(o.GatewayHosts))

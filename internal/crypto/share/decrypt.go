@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
@@ -74,9 +75,7 @@ func (o *Opener) decryptFirst(attempts []*Attempt) (keyed []*Attempt) {
 // cannot be split again, since that takes the κ inside.
 func (o *Opener) decryptKeyed(n quorum.Size, attempts []*Attempt) []*Attempt {
 	o.confirmKeyShares(attempts)
-	for _, a := range standing(attempts) {
-		o.unwrap(n, a)
-	}
+	o.unwrapEach(n, standing(attempts))
 	attempts = standing(attempts)
 
 	secrets := make([]group.Scalar, len(attempts))
@@ -133,24 +132,50 @@ func (o *Opener) confirmKeyShares(attempts []*Attempt) {
 	}
 }
 
-// unwrap sets a candidate for u, unless a disclosure has given one, or fails the attempt.
-func (o *Opener) unwrap(n quorum.Size, a *Attempt) {
-	switch {
-	case !a.Commitment.fits(n, a.Ciphertext):
-		a.Err = errWrongSplit
-	case a.u != nil:
-	case !a.Recipient.isParty && a.Recipient.public != o.auditKey:
-		a.Err = errNoAuditKey // and the author is not to blame
-	default:
+// unwrapEach sets a candidate for each u, unless a disclosure has given one, or fails the attempt.
+func (o *Opener) unwrapEach(n quorum.Size, attempts []*Attempt) {
+	var wrapped []*Attempt
+	for _, a := range attempts {
+		switch {
+		case !a.Commitment.fits(n, a.Ciphertext):
+			a.Err = errWrongSplit
+		case a.u != nil:
+		case !a.Recipient.isParty && a.Recipient.public != o.auditKey:
+			a.Err = errNoAuditKey // and the author is not to blame
+		default:
+			wrapped = append(wrapped, a)
+		}
+	}
+	for i, shared := range recipientsPoints(wrapped) {
+		a := wrapped[i]
 		vaulted := a.Shared
 		if a.Secret != nil {
 			vaulted = a.vaulted
 		}
-		u, ok := a.Recipient.unwrap(a.Ciphertext, vaulted, a.Commitment.ID())
-		if a.u = &u; !ok {
+		u, ok := a.Recipient.unwrap(a.Ciphertext, vaulted, shared, a.Commitment.ID())
+		a.u = &u
+		if !ok {
 			a.Err = errWrongWrap
 		}
 	}
+}
+
+// recipientsPoints returns the secret of each attempt's recipient times the trade's U. If U is
+// no point it counts as the identity, which no u matches.
+func recipientsPoints(attempts []*Attempt) []group.Encoded {
+	shared := make([]group.Encoded, len(attempts))
+	if !slices.ContainsFunc(attempts, func(a *Attempt) bool { return a.Recipient.secret != nil }) {
+		return shared
+	}
+	secrets, points := make([]group.Scalar, len(attempts)), make([]group.Encoded, len(attempts))
+	for i, a := range attempts {
+		points[i] = wrapPoint(a.Ciphertext)
+		if a.Recipient.secret != nil {
+			secrets[i] = *a.Recipient.secret
+		}
+	}
+	group.MulPairs(secrets, decodeEach(points), shared)
+	return shared
 }
 
 // decrypt sets the plaintext if the ciphertext decrypts and is padded as its class requires, and otherwise Err.

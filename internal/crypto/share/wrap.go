@@ -55,14 +55,11 @@ func (k *Keys) Recipient(m *Commitment, readerKey *group.Scalar) Recipient {
 }
 
 // unwrap returns what the recipient's wrap holds, or false if that is no valid u. The caller must still check it.
-func (r *Recipient) unwrap(ciphertext []byte, vaulted group.Encoded, id ID) (u group.Scalar, ok bool) {
+// vaulted is r·X, and shared is the recipient's secret times U.
+func (r *Recipient) unwrap(ciphertext []byte, vaulted, shared group.Encoded, id ID) (u group.Scalar, ok bool) {
 	reader, point := audit, wrapPoint(ciphertext)
 	if r.isParty {
 		reader = r.party
-	}
-	var shared group.Encoded
-	if r.secret != nil {
-		shared, _ = agree(r.secret, point) // if U is no key, no u matches it
 	}
 	err := u.SetBytes(mask([32]byte(wrapAt(ciphertext, reader)), reader, vaulted, shared, point, id))
 	return u, err == nil

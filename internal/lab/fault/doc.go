@@ -33,7 +33,7 @@
 //     gateway has a roster file of its own. roster_changes does this every 20 s. It took effect if: blocks named
 //     both rosters within 100 s.
 //   - handover. What happens: The authority calls the next round. It took effect if: the new committee signed a
-//     block within 100 s.
+//     block within 100 s. With new_audit_key it calls the round by setting one, whose file lies on the first machine.
 //   - theft. What happens: A moving attacker plays for rounds draws. It took effect if: it played them all.
 //
 // Victims are drawn by the seed when the fault starts: first among those that no fault has touched, then those that

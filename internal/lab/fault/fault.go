@@ -210,7 +210,7 @@ func (d *Director) playRounds(ctx context.Context, f *fault) (err error) {
 	case workload.Roster:
 		err = d.changeMembers(ctx)
 	default:
-		err = d.handOver(ctx)
+		err = d.playHandover(ctx, f)
 	}
 	if err == nil {
 		f.Ended = time.Since(d.start)
@@ -231,8 +231,24 @@ func (d *Director) steal(ctx context.Context, f *fault) (*history.Theft, error) 
 	return thief.Run(ctx, c)
 }
 
+func (d *Director) playHandover(ctx context.Context, f *fault) error {
+	if !f.NewAuditKey || !d.isLocal(d.cluster.Processes[0]) {
+		return d.handOver(ctx)
+	}
+	key, err := d.cluster.NewAuditKey()
+	if err != nil {
+		return err
+	}
+	return d.handOverBy(ctx, ledger.Decree{Act: ledger.SetAuditKey, AuditKey: key})
+}
+
 // handOver calls the next round, and waits until its committee has signed a block.
 func (d *Director) handOver(ctx context.Context) error {
+	return d.handOverBy(ctx, ledger.Decree{Act: ledger.CallRound})
+}
+
+// handOverBy is handOver with any decree that calls a round.
+func (d *Director) handOverBy(ctx context.Context, call ledger.Decree) error {
 	began := time.Now()
 	before := d.ledger.sight().State
 	calling, stop := context.WithCancel(ctx)
@@ -242,7 +258,8 @@ func (d *Director) handOver(ctx context.Context) error {
 			d.decreeing.Lock()
 			defer d.decreeing.Unlock()
 			for decrees := d.ledger.sight().Decrees; d.ledger.sight().Decrees == decrees && calling.Err() == nil; {
-				_ = d.cluster.CallRound(calling, decrees+1) // or else again
+				call.Number = decrees + 1
+				_ = d.cluster.Decree(calling, call) // or else again
 				follow.Sleep(calling, time.Second)
 			}
 		}()

@@ -181,3 +181,11 @@ var noRatchet = bug{"the ratchet is taken out", []edit{
 var earlyErasure = bug{"a sitting dealer's secrets are erased", []edit{
 	{"internal/node/custody/custody.go", "k.ring.Retire(first)", "k.ring.Retire(first + 1)"},
 }, []string{"P2: an ack is not backed"}}
+
+// Writers and readers agree on this wrap, so every trade is saved and read as ever.
+var openThirdWrap = bug{"the third wrap takes no audit key", []edit{
+	{"internal/crypto/share/wrap.go", "pad := digest.Sum(digest.TradeWrap,", `if reader == audit {
+			shared = group.Encoded{}
+		}
+		pad := digest.Sum(digest.TradeWrap,`},
+}, []string{"P10: the dealers' secrets opened a trade without its audit key"}}

@@ -63,21 +63,21 @@ func (r *Run) badCommittee(x *group.Scalar) {
 		a := r.auditors[r.auditKey(epoch)]
 		truth := r.open(epoch, share.Attempt{Commitment: &t.commitment, Ciphertext: t.ciphertext, Shared: times(x, t.commitment.R)})
 		if truth.Trade == nil {
-			r.Add(controlFailed, "the vault key and the audit key do not open trade %v", t.ID)
+			r.Add(controlFailed, "the vault key and the audit key do not open trade %v", t.commitment.ID())
 			return
 		}
 		opens := func(key group.Scalar) bool { return r.burgle(a.Opener, t, x, &key) }
 		stolen := opens(group.Scalar{}) || opens(*x) || opens(*truth.Secret)
 		switch guarded := r.auditKey(epoch) != (group.Encoded{}); {
 		case guarded && stolen:
-			r.Add(openedUnaudited, "trade %v, of epoch %d", t.ID, epoch)
+			r.Add(openedUnaudited, "trade %v, of epoch %d", t.commitment.ID(), epoch)
 			return
 		case guarded && opens(a.secret):
 			r.Checked("bad_committee_kept_out", 1)
 		case stolen:
 			r.Checked("bad_committee_opened_without_audit_key", 1)
 		default:
-			r.Add(controlFailed, "the thief of all the dealers' secrets and audit keys did not open trade %v", t.ID)
+			r.Add(controlFailed, "the thief of all the dealers' secrets and audit keys did not open trade %v", t.commitment.ID())
 			return
 		}
 	}

@@ -145,6 +145,7 @@ func (f Fault) check(c *checker) {
 		c.that(f.Count >= 0, "count", "must not be negative")
 	}
 	c.that(f.Liar == "" || f.Kind == Lie, "liar", "needs kind to be %q", Lie)
+	c.that(!f.NewAuditKey || f.Kind == Handover, "new_audit_key", "needs kind to be %q", Handover)
 	if f.Kind == Theft {
 		between(c, "rounds", f.Rounds, 1, maxFactor)
 	} else {

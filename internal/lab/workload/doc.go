@@ -18,13 +18,14 @@
 //   - sites: {count, rtt_ms}. Whole pools, gateways, offices and members are dealt out to the sites in turn, and any
 //     two sites are rtt_ms apart.
 //   - member_rtt_ms: The round trip from each member to its own site. The other sites are rtt_ms further.
+//   - no_audit_key: The ledger is founded without an audit key, as earlier releases' were.
 //   - resend_fraction: Trades sent again through another gateway: half racing the original, half after its receipt.
 //   - reads.per_trade: Reads fall due with trades, saved or not, and go by ID. Author and counterparty take half
 //     each. A read that falls due before anything is saved waits, with its clock running.
 //   - reads.age: recent (the last 1,000 saved; the default), oldest (the first 1,000) or uniform.
 //   - reads.unauthorized_fraction: Reads by a stranger to the trade, whom the dealers themselves must refuse.
 //   - reads.settlement: A grant holder follows the ledger and rebuilds every trade.
-//   - faults: [{at_s, for_s, kind, who, count, delay_ms, liar, rounds}]: see Faults.
+//   - faults: [{at_s, for_s, kind, who, count, delay_ms, liar, rounds, new_audit_key}]: see Faults.
 //   - bad_clients: {fraction, rate_multiplier, kinds, victims}: see Bad clients.
 //   - expect: Ceilings on p99_ms and heard_p99_ms (for every window), failed_reads and settlement_lag_ms, and a
 //     floor on saved_fraction.

@@ -22,6 +22,7 @@ type Workload struct {
 	Hearing        bool        `json:"hearing,omitempty"` // every member follows its inbox at an office
 	Sites          *Sites      `json:"sites,omitempty"`
 	MemberRTTMs    Millis      `json:"member_rtt_ms,omitempty"` // from each member to the site nearest to it
+	NoAuditKey     bool        `json:"no_audit_key,omitempty"`  // the ledger is founded without one
 	ResendFraction float64     `json:"resend_fraction"`         // trades sent again, through another gateway
 	Reads          Reads       `json:"reads"`
 	BadClients     *BadClients `json:"bad_clients,omitempty"`
@@ -133,6 +134,8 @@ type Fault struct {
 	DelayMs float64   `json:"delay_ms,omitempty"`
 	Liar    string    `json:"liar,omitempty"`   // for Lie; the default is a mix
 	Rounds  int       `json:"rounds,omitempty"` // for Theft
+
+	NewAuditKey bool `json:"new_audit_key,omitempty"` // for Handover
 }
 
 // A FaultKind is what happens in a Fault.

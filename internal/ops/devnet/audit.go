@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -8,10 +9,19 @@ import (
 )
 
 // makeAuditKey puts an audit key into genesis, and its secret beside the keys of the authority.
-func (c *Cluster) makeAuditKey() error {
+func (c *Cluster) makeAuditKey(o Options) error {
+	if o.NoAuditKey {
+		return nil
+	}
 	secret := share.NewAuditSecret()
 	c.Genesis.SetAuditKey(secret)
 	return config.SaveAuditKey(c.path("authority", "audit.key"), secret)
+}
+
+// NewAuditKey makes an audit key beside the keys of the authority, for a decree to set.
+func (c *Cluster) NewAuditKey() (group.Encoded, error) {
+	secret := share.NewAuditSecret()
+	return secret.Public(), config.SaveAuditKey(config.AuditKeyPath(c.path("authority"), secret), secret)
 }
 
 // AuditKeys returns the audit keys that lie beside the keys of the authority.

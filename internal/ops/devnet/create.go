@@ -41,6 +41,10 @@ type Options struct {
 	// sharing one hides what goes wrong with stale ones. See journal/rosters-in-pieces.md.
 	OneRoster bool
 
+	// NoAuditKey founds the ledger without an audit key. It is off because one bad committee could then open every
+	// trade. Turn it on to show that, or to rehearse setting the first key. See journal/audit-key.md.
+	NoAuditKey bool
+
 	Archiving
 
 	SegmentKiB        int    // the size of each file of a node's history
@@ -192,7 +196,7 @@ func (c *Cluster) write(o Options, ports []int) error {
 	if err := errors.Join(c.makeAuthority(), c.makeSeed()); err != nil {
 		return err
 	}
-	if err := c.makeAuditKey(); err != nil {
+	if err := c.makeAuditKey(o); err != nil {
 		return err
 	}
 	g.DrawAlone("devnet")

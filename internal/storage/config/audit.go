@@ -33,6 +33,12 @@ func LoadAuditKey(path string) (*share.AuditSecret, error) {
 	return share.AuditSecretOf(s), nil
 }
 
+// AuditKeyPath returns a name for the file of an audit key that LoadAuditKeysIn finds, and that no other key has.
+func AuditKeyPath(folder string, secret *share.AuditSecret) string {
+	public := secret.Public()
+	return filepath.Join(folder, fmt.Sprintf("audit-%x.key", public[:8]))
+}
+
 // LoadAuditKeysIn reads the files of a folder whose names begin with "audit" and end in ".key".
 func LoadAuditKeysIn(folder string) (secrets []*share.AuditSecret, _ error) {
 	files, err := os.ReadDir(folder)
