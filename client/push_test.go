@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync/atomic"
 	"testing"
@@ -132,5 +133,53 @@ func TestAPushReaderFollowsOldCommitteesWithNoCall(t *testing.T) {
 		t.Error("an old committee is taken on the word of the chain key")
 	} else if _, err := r.Open(proofs); !errors.Is(err, code.BadInbox) {
 		t.Errorf("a trade of another epoch than the committee's gives %v", err)
+	}
+}
+
+func TestAPushOpensUnderTheAuditKeyOfItsOwnEpoch(t *testing.T) {
+	t.Parallel()
+	g, first := newMarket(t), uint64(1)
+	g.Trade(1, 100)
+	g.SetAuditKey()
+	g.Handover()
+	g.Trade(1, 100)
+	want, proofs := g.proved()
+	m, _ := g.counted(readtest.Counterparty)
+	for _, i := range []uint64{1, 0, 1} {
+		if got, err := g.pushReader(m, first+i).Open(proofs[i : i+1]); err != nil || !reflect.DeepEqual(got[0], want[i]) {
+			t.Errorf("the trade of epoch %d gives %v and %v", first+i, got, err)
+		}
+	}
+}
+
+// BenchmarkOpeningPushes is a member's work for trades of 2 KB at 64 seats, when so many of them share a block.
+// It leaves out the check of the block's seal, which the Ledger remembers.
+func BenchmarkOpeningPushes(b *testing.B) {
+	for _, together := range []int{1, 64} {
+		b.Run(fmt.Sprint(together), func(b *testing.B) {
+			s := newSite(b, 64)
+			s.Trade(together, 2048)
+			s.Trade(together, 2048)
+			var proofs []*push.Proof
+			for trade, err := range s.as(readtest.Settlement).SettleRange(b.Context(), client.Range{Proofs: true}) {
+				if err != nil {
+					b.Fatal(err)
+				}
+				proofs = append(proofs, trade.Proof)
+			}
+			handover, _ := s.as(readtest.Settlement).Handover(b.Context(), 1)
+			r := s.connect(b, client.Options{}).Member(readtest.Counterparty).NewPushReader(0, committee.Summary{})
+			if err := r.Committee(b.Context(), handover.Committee); err != nil {
+				b.Fatal(err)
+			}
+			for i := 0; b.Loop(); i++ {
+				if _, err := r.Open(proofs[i%2*together:][:together]); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*together), "µs/trade")
+			b.Logf("bytes: block %d, batch %d, trade %d, step %d, committee %d",
+				len(proofs[0].Block), len(proofs[0].Batch), len(proofs[0].Trade), len(handover.Step), len(handover.Committee))
+		})
 	}
 }
