@@ -3,18 +3,24 @@ package planted
 import "testing"
 
 const (
-	officeServer  = "internal/service/books/server.go"
-	officeInbox   = "internal/service/books/inbox.go"
-	officePosting = "internal/service/books/posting.go"
+	officeServer   = "internal/service/books/server.go"
+	officeInbox    = "internal/service/books/inbox.go"
+	officeWatchers = "internal/service/books/watchers/server.go"
+	officePosting  = "internal/service/books/posting.go"
 )
 
 var officeBugs = []bug{
 	{"an inbox skips trades", []edit{
-		{officeInbox, "page = append(page, e)", "if e.Position%7 != 0 {\npage = append(page, e)\n}"},
+		{officeInbox, "for _, e := range entries {", "for _, e := range entries {\nif e.Position%7 == 0 {\ncontinue\n}"},
+	}, []string{"P47: an inbox left out a trade"}},
+
+	{"a watch skips trades", []edit{
+		{officeWatchers, "give(e.Counterparty, e)", "if e.Position%3 != 0 {\ngive(e.Counterparty, e)\n}"},
 	}, []string{"P47: an inbox left out a trade"}},
 
 	{"an inbox is another member's", []edit{
 		{officeInbox, "v.selected(member, q, through)", `v.selected("m0", q, through)`},
+		{officeWatchers, "give(e.Counterparty, e)", `give("m0", e)`},
 	}, []string{"P47: an inbox gave a false trade", "P47: an office showed a stranger"}},
 
 	{"any member gets any statement", []edit{
