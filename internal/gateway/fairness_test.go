@@ -109,7 +109,7 @@ func sixMembersFlood(_ *testing.T, r *rig) {
 
 func TestATradeKeepsItsPlaceUntilItHasHadTimeForItsReceipt(t *testing.T) {
 	r, d, token := idleLimiters(t)
-	d.trades.Resize(1, time.Second)
+	d.trades.Resize(1, 1)
 	submit := func(member int) (*visit, error) {
 		return d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(member)}, time.Now())
 	}

@@ -32,6 +32,7 @@ type metrics struct {
 	auditKeys, anchorEpoch, anchorTime prometheus.Gauge
 
 	readWindow, connections, beat, turnWait prometheus.Gauge
+	flightLimit                             prometheus.Gauge
 	callUps                                 prometheus.Counter
 
 	minute minute
@@ -71,6 +72,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		batchTrades: histogram("batch_trades", "Trades in a batch.", prometheus.ExponentialBuckets(1, 2, 11)),
 		unsaved:     gauge("unsaved", "Places taken by unsaved trades."),
 		window:      gauge("window", "Places for unsaved trades."),
+		flightLimit: gauge("flight_limit", "Places for trades that are with the dealers, and that no quorum has answered."),
 		readWindow:  gauge("read_window", "Places for reads of single trades."),
 		connections: gauge("connections", "Open connections of members and strangers."),
 		throttled:   gauge("throttled_members", "Members turned away for bad shares."),

@@ -63,7 +63,7 @@ func TestReadsDoNotYieldToALedgerWithoutAQuorum(t *testing.T) {
 		d, member := newLimiters(nil), new(account)
 		d.trades.Enter(&member.trades, 1)
 		for range 4 * admission.Patience / admission.Tick {
-			d.adjust(quorate, 2*admission.Patience, time.Now())
+			d.adjust(quorate, admission.Decision{Room: admission.MaxWindow, Behind: true}, 0, time.Now())
 		}
 		taken := 0
 		for ; ; taken++ {
@@ -116,6 +116,20 @@ func TestAQuestionThatBusyDealersShedGoesNoFurther(t *testing.T) {
 	r.want(code.Overloaded, err)
 }
 
+// prompt returns what a controller decides while its batches have been in flight for so long, as all before them were.
+func prompt(age time.Duration) admission.Decision {
+	answer := admission.Answer{Stamp: admission.Stamp{InFlight: 100, Prior: age, Probe: true}, Took: age}
+	_, d := admission.Controller{}.Step(admission.Facts{InFlight: 100, Batches: 1, Flown: age, Answers: []admission.Answer{answer, answer}})
+	return d
+}
+
+// late returns what it decides when a batch has been in flight for so long, and the one before was answered at once.
+func late(age time.Duration) admission.Decision {
+	answer := admission.Answer{Stamp: admission.Stamp{InFlight: 1}, Took: time.Millisecond}
+	_, d := admission.Controller{}.Step(admission.Facts{InFlight: 100, Batches: 1, Flown: age, Answers: []admission.Answer{answer}})
+	return d
+}
+
 // The dealers answer 2,000 trades a second, and all reads are prompt.
 func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 	const capacity, ticks = 2000, int(time.Second / admission.Tick)
@@ -124,18 +138,15 @@ func TestReadsYieldToTradesOnlyUnderOverload(t *testing.T) {
 		run := func(rate, span int) (reads int, bulk float64) {
 			for range span {
 				now = now.Add(admission.Tick)
-				oldest := latency
+				decision := prompt(latency)
+				decision.Rate = capacity
 				if rate > capacity {
-					oldest = time.Duration(d.trades.Places()) * time.Second / capacity
+					decision.Room, decision.Full = 2*capacity, true
 					for range (rate - capacity) / ticks {
 						d.trades.Book(new(admission.Share), now)
 					}
 				}
-				var held admission.Share
-				d.trades.Enter(&held, int(float64(min(rate, capacity))*oldest.Seconds()))
-				d.window.Answered(min(rate, capacity)/ticks, latency)
-				d.adjust(true, oldest, now)
-				d.trades.Leave(&held, held.Held())
+				d.adjust(true, decision, 0, now)
 			}
 			return d.queues[readingOne].Places(), float64(d.bulk.Limit())
 		}
@@ -160,8 +171,7 @@ func TestReadsYieldUntilTheRefusedHaveReturned(t *testing.T) {
 	d, now := newLimiters(nil), time.Now()
 	tick := func(oldest time.Duration) (reads int) {
 		now = now.Add(admission.Tick)
-		d.window.Answered(100, time.Millisecond)
-		d.adjust(true, oldest, now)
+		d.adjust(true, late(oldest), 0, now)
 		return d.queues[readingOne].Places()
 	}
 	for d.trades.Book(new(admission.Share), now) < 8*time.Second {
@@ -205,8 +215,7 @@ func TestAFallbackWaitsOnlyWhileTradesAreLateHereToo(t *testing.T) {
 	after := func(ticks int, quorate bool, oldest time.Duration) time.Duration {
 		for range ticks {
 			now = now.Add(admission.Tick)
-			d.window.Answered(100, time.Millisecond)
-			d.adjust(quorate, oldest, now)
+			d.adjust(quorate, late(oldest), 0, now)
 		}
 		return time.Duration(d.fallbackWait.Load())
 	}
@@ -236,9 +245,7 @@ func TestAGatewayThatIsShortOfCPURefusesTradesLast(t *testing.T) {
 		d, now := newLimiters(idle.members), time.Now()
 		for range 40 {
 			now = now.Add(admission.Tick)
-			d.window.Answered(100, time.Millisecond)
-			d.noteWaits(c.turn, 0)
-			d.adjust(true, 100*time.Millisecond, now)
+			d.adjust(true, late(100*time.Millisecond), c.turn, now)
 		}
 		for range 100 {
 			d.enter(api.Call{Procedure: api.GatewayServiceSubmitProcedure, Token: token(0), Waited: c.turn}, now)
@@ -274,7 +281,7 @@ func TestATradeThatHasWaitedTooLongForCPUIsRefused(t *testing.T) {
 		_, err := d.enter(api.Call{Procedure: procedure, Token: token(0), Waited: waited}, time.Now())
 		return err
 	}
-	for range admission.MinWindow {
+	for range leastServed {
 		r.must(enter(api.GatewayServiceSubmitProcedure, time.Minute))
 	}
 	r.want(code.Overloaded, enter(api.GatewayServiceSubmitProcedure, longestWait+1))

@@ -2,39 +2,27 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
 
-// slowDisks are dealers that take seconds over any batch. The first few say that their disks are why.
-type slowDisks struct {
-	*fakeDealers
-	saying int
-}
+// slowDisks are dealers that take seconds over any batch.
+type slowDisks struct{ *fakeDealers }
 
 func (n slowDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	switch {
-	case m == remote.SlowestWrite && slices.Contains(n.Signing[:n.saying], to.Key):
-		return wire.Marshal(new(remote.Milliseconds(2500))), nil
-	case m == remote.Deliver:
+	if m == remote.Deliver {
 		follow.Sleep(ctx, 5*time.Second)
 	}
 	return n.fakeDealers.Call(ctx, to, m, request)
 }
 
-func TestTradesWaitForSlowDisks(t *testing.T) { tradeBesideSlowDisks(t, 2, false) }
-
-func TestALiarsWordOnItsDiskLengthensNoQueue(t *testing.T) { tradeBesideSlowDisks(t, 1, true) }
-
-func tradeBesideSlowDisks(t *testing.T, saying int, sheds bool) {
+func TestTradesWaitForSlowDisks(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
-		client := r.startGatewayOn(slowDisks{r.fakeDealers, saying})
+		client := r.startGatewayOn(slowDisks{r.fakeDealers})
 		var outcomes []outcome
 		for range 40 {
 			outcomes = append(outcomes, r.submit(client, 0, r.split(r.draft(0))))
@@ -46,8 +34,8 @@ func tradeBesideSlowDisks(t *testing.T, saying int, sheds bool) {
 				shed++
 			}
 		}
-		if sheds != (shed > 0) {
-			t.Errorf("%d dealers of 4 say that their disks are slow, and %d trades were shed", saying, shed)
+		if shed > 0 {
+			t.Errorf("%d trades were shed", shed)
 		}
 	})
 }

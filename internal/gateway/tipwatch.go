@@ -57,7 +57,8 @@ func (g *gateway) watchTip(ctx context.Context) {
 	}
 }
 
-// serving is what the gateway tells others of itself. It takes trades even while the tip is unproven, since liars may vote and not attest.
+// serving is what the gateway tells others of itself. It takes trades even while the tip is unproven, since liars may
+// vote and not attest, and while its batches get no acks, since only a further batch can show that they do again.
 func (g *gateway) serving() bool {
-	return g.ready.Load() && !g.tips.unproven() && !g.members.clock.wrong()
+	return g.ready.Load() && !g.tips.unproven() && !g.unacked.Load() && !g.members.clock.wrong()
 }

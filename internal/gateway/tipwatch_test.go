@@ -43,3 +43,42 @@ func TestAGatewayIsNotReadyWhileNoQuorumVotes(t *testing.T) {
 		r.until(c, "the gateway is ready again", (*api.StatusResponse).GetReady)
 	})
 }
+
+// undelivered are dealers whose links are up, and whom no delivery may reach.
+type undelivered struct {
+	peer.Network
+	dropping atomic.Bool
+}
+
+func (n *undelivered) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if m == remote.Deliver && n.dropping.Load() {
+		return nil, code.Unavailable.Errorf("dropped")
+	}
+	return n.Network.Call(ctx, to, m, request)
+}
+
+func TestAGatewayIsNotReadyWhileNoQuorumTakesItsBatches(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		dealers := &undelivered{Network: r.fakeDealers}
+		c := r.startGatewayOn(dealers)
+		readyAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			status, err := c.Status(r.ctx)
+			r.must(err)
+			return status.Ready
+		}
+		dealers.dropping.Store(true)
+		trade := r.submit(c, 0, r.split(r.draft(0)))
+		if !readyAfter(5 * time.Second) {
+			t.Error("dealers that are only slow would make it not ready")
+		}
+		if readyAfter(11 * time.Second) {
+			t.Error("it is ready, though no dealer has got its batch in 16 s")
+		}
+		dealers.dropping.Store(false)
+		r.saved(trade)
+		if !readyAfter(time.Second) {
+			t.Error("it is not ready, though a trade has been saved")
+		}
+	})
+}

@@ -1,100 +1,20 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
-
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
-
-var start = time.Unix(1e9, 0)
-
-const step, steps = 10 * time.Millisecond, 100 // of a model, in a second
-
-// A model is a ledger that saves capacity trades a second in order of arrival,
-// each no sooner than latency, behind a Limiter and a Window. Its members are drawn
-// nearly as Zipf(1) does, and do not come back when they are turned away.
-type model struct {
-	capacity int
-	latency  time.Duration
-	batch    time.Duration // answers come together this often
-	refused  map[*Share]bool
-
-	now     time.Time
-	limiter *Limiter
-	shares  []Share
-	window  *Window
-	zipf    *rand.Zipf
-	unsaved []arrival
-}
-
-type arrival struct {
-	member *Share
-	at     time.Time
-}
-
-type result struct {
-	saved, shed, mostUnsaved int
-	worstDelay               time.Duration
-}
 
 func newLimiter(places int) *Limiter {
 	r := new(Limiter)
-	r.Resize(places, Patience)
+	r.Resize(places, places/2)
 	return r
 }
 
-func newModel(capacity int, latency time.Duration) *model {
-	return &model{
-		capacity: capacity, latency: latency, batch: step, refused: make(map[*Share]bool),
-		now: start, limiter: newLimiter(MaxWindow), shares: make([]Share, 40_001),
-		window: NewWindow(), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.001, 1, 40_000),
-	}
-}
-
-func (m *model) run(rate int, span time.Duration) (r result) {
-	for end := m.now.Add(span); m.now.Before(end); {
-		for range rate / steps {
-			a := arrival{&m.shares[m.zipf.Uint64()], m.now}
-			if m.limiter.Enter(a.member, 1) {
-				m.unsaved = append(m.unsaved, a)
-			} else {
-				r.shed++
-				m.refused[a.member] = true
-				m.limiter.Book(a.member, m.now)
-			}
-		}
-		r.mostUnsaved = max(r.mostUnsaved, len(m.unsaved))
-		m.now = m.now.Add(step)
-		answers := 0
-		if m.now.Sub(start)%m.batch == 0 {
-			answers = m.capacity / steps * int(m.batch/step)
-		}
-		for range min(answers, len(m.unsaved)) {
-			delay := m.now.Sub(m.unsaved[0].at)
-			if delay < m.latency {
-				break
-			}
-			m.limiter.Leave(m.unsaved[0].member, 1)
-			m.window.Answered(1, delay)
-			m.unsaved, r.saved, r.worstDelay = m.unsaved[1:], r.saved+1, max(r.worstDelay, delay)
-		}
-		if m.now.Sub(start)%Tick == 0 {
-			var oldest time.Duration
-			if len(m.unsaved) > 0 {
-				oldest = m.now.Sub(m.unsaved[0].at)
-			}
-			m.limiter.Resize(m.window.Adjust(m.limiter.Taken(), oldest), m.window.Target())
-			m.limiter.Ration(m.window.Overloaded())
-		}
-	}
-	return r
-}
-
+// The rates are near what MaxBatches full batches, or slowInFlight, can carry at each latency.
 func TestNothingIsShedWithinCapacity(t *testing.T) {
-	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
-		if r := newModel(21_000, latency).run(20_000, time.Minute); r.shed > 0 {
+	for latency, rate := range map[time.Duration]int{100 * time.Millisecond: 20_000, 300 * time.Millisecond: 12_000, 1200 * time.Millisecond: 2000} {
+		if r := newModel(rate*21/20, latency).run(rate, time.Minute); r.shed > 0 {
 			t.Errorf("with a latency of %v, %d trades were shed", latency, r.shed)
 		}
 	}
@@ -124,8 +44,8 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 
 func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 	m := newModel(0, 400*time.Millisecond)
-	if m.run(100, 10*time.Second); m.limiter.Places() != MinWindow {
-		t.Errorf("%d places in a stall", m.limiter.Places())
+	if m.run(100, 10*time.Second); m.inFlight > firstInFlight || m.limiter.Places() > MaxWindow {
+		t.Errorf("%d places in flight in a stall", m.inFlight)
 	}
 	m.capacity = 10_000
 	m.run(5000, 3*time.Second)
@@ -200,8 +120,8 @@ func TestTheWindowFollowsALinkThatLosesMostOfItsRate(t *testing.T) {
 	m := newModel(1000, 50*time.Millisecond)
 	m.run(700, 10*time.Second)
 	m.capacity = 100
-	if onset := m.run(700, 15*time.Second); onset.mostUnsaved > 700 {
-		t.Errorf("%d trades were let in before the window closed", onset.mostUnsaved)
+	if onset := m.run(700, 15*time.Second); onset.mostInFlight > 700 {
+		t.Errorf("%d trades were sent on at once", onset.mostInFlight)
 	}
 	if r := m.run(700, 30*time.Second); r.saved < 30*95 || r.worstDelay > Patience*5/4 {
 		t.Errorf("in the dip: %+v", r)
@@ -215,10 +135,10 @@ func TestTheWindowFollowsALinkThatLosesMostOfItsRate(t *testing.T) {
 
 func TestAnswersThatBecomeSlowAtAnyLoadDoNotKeepTheWindowClosed(t *testing.T) {
 	m := newModel(10_000, 100*time.Millisecond)
-	m.run(3000, 10*time.Second)
+	m.run(2000, 10*time.Second)
 	m.latency = 1500 * time.Millisecond
-	m.run(3000, 10*time.Second)
-	if r := m.run(3000, 10*time.Second); r.shed > 0 {
+	m.run(2000, 10*time.Second)
+	if r := m.run(2000, 10*time.Second); r.shed > 0 {
 		t.Errorf("%d trades were shed well after the latency rose", r.shed)
 	}
 }
@@ -249,16 +169,9 @@ func TestALastingOverloadSparesMostMembers(t *testing.T) {
 	m.refused = make(map[*Share]bool)
 	r := m.run(4000, time.Minute)
 	t.Logf("%d members were refused: %+v", len(m.refused), r)
-	if len(m.refused) > len(m.shares)/4 || r.saved < 60*2000*95/100 {
-		t.Error("want at most a quarter of the members refused, and 95% of the capacity saved")
+	if len(m.refused) >= 2000 || r.saved < 60*2000*95/100 {
+		t.Error("want under 2,000 members refused, and 95% of the capacity saved")
 	}
-	t.Run("all but the busiest", func(t *testing.T) {
-		knownbug.Fails(t, 473, `\d+ members were refused, and not under 2,000`, func(t *testing.T) {
-			if len(m.refused) >= 2000 {
-				t.Errorf("%d members were refused, and not under 2,000", len(m.refused))
-			}
-		})
-	})
 }
 
 func TestFewAreCalledBackInAnOverloadAndAllInAStall(t *testing.T) {
@@ -280,20 +193,13 @@ func TestFewAreCalledBackInAnOverloadAndAllInAStall(t *testing.T) {
 	}
 }
 
-// A window that closed to the calm's rate would leave the dealers half idle, and would then measure only itself.
-func TestTheWindowLeavesRoomForTheCapacityWhenAnOverloadBegins(t *testing.T) {
-	w := NewWindow()
-	tick := func(answered, taken int, oldest time.Duration) int {
-		w.Answered(answered, 30*time.Millisecond)
-		return w.Adjust(taken, oldest)
-	}
-	for range 40 {
-		tick(50, 20, 100*time.Millisecond)
-	}
-	w.NoteWaits(0, 300*time.Millisecond)
-	for range 6 {
-		if places := tick(50, min(600, w.Places()), time.Second); places < 250 {
-			t.Fatalf("%d places", places)
+// A limit that kept to the calm's rate would leave the dealers half idle, and would then measure only itself.
+func TestTheCapacityIsUsedFromTheStartOfAnOverload(t *testing.T) {
+	m := newModel(400, 30*time.Millisecond)
+	m.run(200, 10*time.Second)
+	for second := range 10 {
+		if r := m.run(800, 2*time.Second); r.saved < 2*400*8/10 {
+			t.Errorf("%d trades were saved from second %d", r.saved, 2*second)
 		}
 	}
 }
@@ -315,8 +221,8 @@ func TestAQuietGatewayStillMeetsAnOverload(t *testing.T) {
 	for _, rate := range []int{200, 5000} {
 		m := newModel(100, 50*time.Millisecond)
 		m.run(0, 10*time.Second)
-		if r := m.run(rate, 10*time.Second); r.mostUnsaved > max(rate, 500) {
-			t.Errorf("at %d a second, %d trades were let in before the window closed", rate, r.mostUnsaved)
+		if r := m.run(rate, 10*time.Second); r.mostInFlight > 500 || r.shed == 0 {
+			t.Errorf("at %d a second, %+v", rate, r)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func TestSettingTheClockBackProlongsNoWait(t *testing.T) {
 	if fast.Sub(now) != 0 || fast.Unix()-now.Unix() != 540 {
 		t.Fatal("the layout of time.Time has changed")
 	}
-	limiter, member := newLimiter(MinWindow), new(Share)
+	limiter, member := newLimiter(leastInFlight), new(Share)
 	wait := limiter.Book(member, fast)
 	later := now.Add(time.Minute)
 	if limiter.Crowded(later) || limiter.BookedUntil().After(later) {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/sealed/internal/base/random"
 )
@@ -56,7 +57,7 @@ type Hold struct {
 func NewPreemptiveLimiter(places int) *PreemptiveLimiter {
 	r := &PreemptiveLimiter{table: make([]atomic.Pointer[Hold], 2*places), seed: random.Shared.Uint64()}
 	r.filled = make([]atomic.Uint64, (len(r.table)+63)/64)
-	r.Resize(places, Patience)
+	r.Resize(places, places/int(Patience/time.Second))
 	return r
 }
 

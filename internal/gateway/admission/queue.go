@@ -60,8 +60,8 @@ type waiter struct {
 
 // NewQueue returns an empty queue.
 func NewQueue(b Bounds) *Queue {
-	q := &Queue{window: newWindow(b, querySlack), quota: math.MaxInt}
-	q.limiter.Resize(q.window.Places(), Patience)
+	q := &Queue{window: newWindow(b), quota: math.MaxInt}
+	q.limiter.Resize(q.window.Places(), 0)
 	return q
 }
 
@@ -157,7 +157,7 @@ func (q *Queue) dispatch() {
 			return
 		}
 		w := q.waiting[class][i]
-		if !q.limiter.take(&w.flow.held, w.places) {
+		if !q.limiter.take(&w.flow.held, w.places, q.Places()) {
 			return
 		}
 		if class == Crowd {
@@ -196,6 +196,6 @@ func (q *Queue) Adjust(ceiling int, now time.Time) {
 	}
 	places := q.window.Adjust(q.limiter.Taken(), oldest)
 	q.quota = max(ceiling, q.window.bounds.Least)
-	q.limiter.Resize(min(places, q.quota), Patience)
+	q.limiter.Resize(min(places, q.quota), 0)
 	q.dispatch()
 }

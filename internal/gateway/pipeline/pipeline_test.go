@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
@@ -23,6 +24,7 @@ type sim struct {
 	t        *testing.T
 	p        *Pipeline[int]
 	prepared *batch.Prepared
+	member   sign.PublicKey // who sends the next trades
 	random   *rand.Rand
 	now      time.Time
 	wake     time.Time
@@ -67,8 +69,11 @@ func newSim(t *testing.T, w *sharetest.World, seed uint64, keyless ...int) *sim 
 		t.Fatal(err)
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
+	p := New[int](w.Scope, c, random)
+	// The dealers are known to answer full batches at once. Package admission tests how a gateway learns that.
+	p.answers = []admission.Answer{{Stamp: admission.Stamp{InFlight: admission.MaxBatches * batch.MaxTrades}, Took: 30 * time.Millisecond}}
 	return &sim{
-		World: w, t: t, p: New[int](w.Scope, c, random), prepared: prepared, random: random, now: w.Now.Truncate(batch.LongestBeat), outcomes: map[int]code.Code{},
+		World: w, t: t, p: p, prepared: prepared, random: random, now: w.Now.Truncate(batch.LongestBeat), outcomes: map[int]code.Code{},
 		tickets: map[batch.ID][]int{}, listed: map[batch.ID]bool{}, arrivals: map[int]time.Time{},
 		answer:  func(int) (time.Duration, bool) { return 30 * time.Millisecond, true },
 		signs:   func(int) (time.Duration, bool) { return 0, true },
@@ -86,7 +91,7 @@ func (s *sim) after(d time.Duration, do func()) {
 func (s *sim) add() {
 	s.arrivals[s.trades] = s.now
 	s.trades++
-	if s.p.Add(Trade[int]{Prepared: s.prepared, Ticket: s.trades - 1}, s.now) {
+	if s.p.Add(Trade[int]{Prepared: s.prepared, Member: s.member, Ticket: s.trades - 1}, s.now) {
 		s.step()
 	}
 }
@@ -235,7 +240,7 @@ func TestSilentDealersGetABoundedNumberOfBatches(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 7), 1)
 	s.answer = func(int) (time.Duration, bool) { return -1, false }
 	s.load(100, 10*time.Second)
-	if s.run(); len(s.batches) != maxUnacked || s.outcomes[0] != code.Unavailable || s.outcomes[999] != code.Overloaded {
+	if s.run(); len(s.batches) != admission.MaxBatches || s.outcomes[0] != code.Unavailable || s.outcomes[999] != code.Overloaded {
 		t.Errorf("%d batches; the first trade ended as %q and the last as %q", len(s.batches), s.outcomes[0], s.outcomes[999])
 	}
 }
@@ -244,7 +249,7 @@ func TestSilentDealersGetABoundedNumberOfBatches(t *testing.T) {
 func TestDoubtfulBatchesDoNotBlockThePipeline(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 7), 1)
 	s.answer = func(seat int) (time.Duration, bool) { return time.Duration(5-seat)*time.Millisecond - 1, true }
-	s.refuses = func(seat, trade int) bool { return seat == 0 && trade < 2*maxUnacked }
+	s.refuses = func(seat, trade int) bool { return seat == 0 && trade < 2*admission.MaxBatches }
 	s.load(10, 2*time.Second)
 	if s.run(); s.outcomes[0] != code.Unavailable || s.outcomes[19] != "" {
 		t.Errorf("the doubtful trade ended as %q and the good one as %q", s.outcomes[0], s.outcomes[19])
@@ -295,24 +300,30 @@ func TestUnderFaults(t *testing.T) {
 	}
 }
 
-func TestACrowdedGatewayCutsFewerBatches(t *testing.T) {
-	w := sharetest.New(t, 64)
-	for _, c := range []struct {
-		ordering    time.Duration
-		rate        int
-		least, most int
-	}{
-		{800 * time.Millisecond, 500, 8, 14}, // two at a time
-		{20 * time.Second, 500, 5, 7},        // and one a second, even behind batches that are stuck
-		{20 * time.Second, 5120, 20, 23},     // and every full one at once
-	} {
-		s := newSim(t, w, 1)
-		s.orders = func() (time.Duration, bool) { return c.ordering, true }
-		s.p.SetCrowded(true)
-		s.load(c.rate, 4*time.Second)
-		if s.run(); len(s.batches) < c.least || len(s.batches) > c.most {
-			t.Errorf("%+v: %d batches", c, len(s.batches))
-		}
+// Dealers that are slow at any load are given a few large batches in each trip, and not one on each beat.
+func TestSlowAcksMakeFewerBatches(t *testing.T) {
+	const trip, span = 2400 * time.Millisecond, time.Minute
+	s := newSim(t, sharetest.New(t, 4), 1)
+	s.answer = func(int) (time.Duration, bool) { return trip, true }
+	s.load(100, span)
+	s.run()
+	if len(s.waits) != s.trades || len(s.batches) > 4*int(span/trip) || slices.Max(s.waits[s.trades/2:]) > trip*3/2 {
+		t.Errorf("%d of %d trades were saved in %d batches, after up to %v", len(s.waits), s.trades, len(s.batches), slices.Max(s.waits))
+	}
+}
+
+func TestAQuietMemberDoesNotWaitForABusyOnesBacklog(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	s.answer = func(int) (time.Duration, bool) { return 500 * time.Millisecond, true }
+	for range 5000 {
+		s.add()
+	}
+	quiet := s.trades
+	s.member = sign.PublicKey{1}
+	s.add()
+	s.run()
+	if at := slices.IndexFunc(s.batches, func(b []int) bool { return slices.Contains(b, quiet) }); at < 0 || at > admission.MaxBatches {
+		t.Errorf("its trade was in batch %d of %d", at, len(s.batches))
 	}
 }
 
@@ -320,7 +331,7 @@ func TestDealersThatAreBehindGetFewerBatches(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 4), 1)
 	var free [4]time.Time // each dealer takes a second over a batch, one after another
 	var worst time.Duration
-	noticed := s.now.Add(2 * slowAck)
+	noticed := s.now.Add(2 * time.Second)
 	s.answer = func(seat int) (time.Duration, bool) {
 		wait := max(free[seat].Sub(s.now), 0) + time.Second
 		if free[seat] = s.now.Add(wait); s.now.After(noticed) {
@@ -329,7 +340,7 @@ func TestDealersThatAreBehindGetFewerBatches(t *testing.T) {
 		return wait, true
 	}
 	s.load(2000, 20*time.Second)
-	if s.run(); worst == 0 || worst > slowUnacked*time.Second || len(s.batches) < 20 {
+	if s.run(); worst == 0 || worst > 4*time.Second || len(s.batches) < 20 {
 		t.Errorf("%d batches, of which one waited %v at the dealers", len(s.batches), worst)
 	}
 }
@@ -359,4 +370,19 @@ func TestLostCertificatesFollowTheFirstThatGetsThrough(t *testing.T) {
 	if last := s.offerTimes[s.offered-1].Sub(back); len(s.waits) != s.trades || last > maxRepeat {
 		t.Errorf("%d of %d trades were saved, and the last offer went %v after the outage", len(s.waits), s.trades, last)
 	}
+}
+
+// A balancer sends nothing to a gateway that is not ready, so the verdict must not outlast the batches that it rests on.
+func TestTheVerdictOnUnacknowledgedBatchesLapses(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	s.answer = func(int) (time.Duration, bool) { return 2 * time.Second, false }
+	s.load(1, 30*time.Second)
+	for at, want := range map[time.Duration]bool{10 * time.Second: false, 20 * time.Second: true, 40 * time.Second: true, time.Minute: false} {
+		s.after(at, func() {
+			if got := s.p.Unacknowledged(s.now); got != want {
+				t.Errorf("after %v it is %v", at, got)
+			}
+		})
+	}
+	s.run()
 }

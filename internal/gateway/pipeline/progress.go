@@ -42,3 +42,27 @@ func (p *Pipeline[T]) OldestUnordered() (id batch.ID, exists bool) {
 	}
 	return batch.ID{}, false
 }
+
+// silentFor is how long no batch must have had a quorum's acks before the dealers are taken not to get the gateway's batches.
+const silentFor = 15 * time.Second
+
+// A silence is a stretch of time in which batches have left, and no quorum has acknowledged one.
+type silence struct {
+	began   time.Time // zero if there is none
+	awaited time.Time // when a batch last waited for its acks
+}
+
+// note takes in that a batch waits for its acks now.
+func (s *silence) note(now time.Time) {
+	if s.began.IsZero() || now.Sub(s.awaited) > silentFor {
+		s.began = now
+	}
+	s.awaited = now
+}
+
+// Unacknowledged reports whether no quorum has acknowledged any batch for a long time, though there were some. It lapses
+// when there are no more, since only a batch can show that the fault has passed. The driver must step every few seconds.
+func (p *Pipeline[T]) Unacknowledged(now time.Time) bool {
+	s := p.silence
+	return !s.began.IsZero() && s.awaited.Sub(s.began) >= silentFor && now.Sub(s.awaited) <= silentFor
+}

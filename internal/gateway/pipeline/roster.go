@@ -22,7 +22,7 @@ func (p *Pipeline[T]) NoteRoster(number uint64) {
 	for _, t := range slices.Concat(p.queue, p.again) {
 		p.fail(t.Ticket, why)
 	}
-	p.queue, p.again = nil, nil
+	p.queue, p.waiting, p.again = nil, 0, nil
 	for _, f := range p.flights {
 		p.abandon(f)
 	}

@@ -65,7 +65,7 @@ func TestAChangeOfRosterFailsEveryTradeAtOnceAndHasEveryBatchListed(t *testing.T
 	}
 }
 
-// The work on a trade that was dealt is lost if a change of roster ends it. In an overload that is seconds of the links' time.
+// The work on a trade that was dealt is lost if a change of roster ends it. In an overload that is the links' time for all that is in flight.
 func TestAChangeOfRosterWastesNoTradeThatWasDealt(t *testing.T) {
 	knownbug.Fails(t, 834, `dealt in vain`, func(t *testing.T) {
 		s := newSim(t, sharetest.New(t, 7), 1)

@@ -55,10 +55,10 @@ func (p *Pipeline[T]) cutSecond(now time.Time) {
 	if len(p.again) == 0 || p.buildingSecond || slices.ContainsFunc(p.flights, awaited) {
 		return
 	}
-	trades, beat := p.again, p.beat.after(now)
+	trades := p.again
 	for i := range trades {
-		trades[i].again, trades[i].beat = true, beat
+		trades[i].again = true
 	}
 	p.again, p.buildingSecond = nil, true
-	p.out.Build, p.building = append(p.out.Build, trades), append(p.building, beat)
+	p.build(trades, cut{at: now, beat: p.beat.after(now)})
 }

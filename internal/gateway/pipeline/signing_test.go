@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
@@ -60,27 +61,27 @@ func TestAnOverloadOfTheFirstTripSlowsTheGatewayAndAddsNoColumns(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 16), 1)
 	var free [16]time.Time
 	var worst time.Duration
-	noticed := s.now.Add(2 * slowAck)
+	noticed := s.now.Add(2 * time.Second)
 	queue := func(work time.Duration) func(int) (time.Duration, bool) {
 		return func(seat int) (time.Duration, bool) {
 			wait := max(free[seat].Sub(s.now), 0) + work + work*time.Duration(seat)/100
 			free[seat] = s.now.Add(wait)
-			if s.now.After(noticed.Add(maxUnacked * time.Second)) {
+			if s.now.After(noticed.Add(admission.MaxBatches * time.Second)) {
 				worst = max(worst, wait)
 			}
 			return wait, true
 		}
 	}
 	s.signs, s.answer = queue(700*time.Millisecond), queue(300*time.Millisecond)
-	s.after(slowAck+2*batch.ShortestBeat, func() {
+	s.after(time.Second+2*batch.ShortestBeat, func() {
 		s.step()
-		if !s.p.Slow() {
+		if !s.p.Admission().Queueing {
 			t.Error("a first trip of over a second is not seen as slow")
 		}
 	})
 	s.load(signingRate, 30*time.Second)
 	s.run()
-	if worst == 0 || worst > (slowUnacked+1)*time.Second || len(s.batches) < 25 || s.spares > 0 {
+	if worst == 0 || worst > 3*time.Second || len(s.batches) < 25 || s.spares > 0 {
 		t.Errorf("%d batches, of which one waited %v at the dealers, with %d spare columns", len(s.batches), worst, s.spares)
 	}
 }
@@ -95,7 +96,7 @@ func TestDealersThatNeverSignGetABoundedNumberOfBatches(t *testing.T) {
 	})
 	s.load(signingRate, 10*time.Second)
 	s.run()
-	if len(s.batches) != maxUnacked || s.unsealed > 0 {
+	if len(s.batches) != admission.MaxBatches || s.unsealed > 0 {
 		t.Errorf("%d batches, and %d deliveries", len(s.batches), s.unsealed)
 	}
 }
