@@ -59,6 +59,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [frames](frames.md) | A cheaper way in than HTTP/2, a gateway for each controller, and one rule for who gives way when a gateway is full. |
 | [admission](admission.md) | Taking a burst whole, and shedding an overload cheaply. |
 | [cost-of-refusing](cost-of-refusing.md) | Where an overloaded gateway's CPU and link go, rations, and attacks on the design for overload. |
+| [own-queue](own-queue.md) | Why a gateway refuses trades only for its own queue, and how it tells a queue from a slow path. |
 | [collapse](collapse.md) | The loops by which an overload fed itself, and what each of the gateway's limiters is worth. |
 | [scenes-with-no-roster](scenes-with-no-roster.md) | What became of the overload scenes whose clients had no roster, now that a save needs one. |
 | [turns-and-fallbacks](turns-and-fallbacks.md) | Why new calls wait for a busy gateway's CPU, and a second gateway decides whether a hedge is worth a handshake. |

@@ -10,6 +10,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestACheckThatCannotEndStopsNoTrade` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestACrashDoesNotMakeAnothersReceiptPass` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestACrashLeavesNoTradeInTheOutboxForGood` | d4cfc1f8 | Heir `TestProcessesThatAreKilledLoseNothingOfEachOther` (no file is left). |
+| `TestACrowdedGatewayCutsFewerBatches` | d4cfc1f8 | The crowded gap is gone. Heirs are `TestSlowAcksMakeFewerBatches` and `TestDealersWhoseTimeGoesOnBatchesAsSuchGetLargeOnes`. |
 | `TestADamagedDraftIsNeverSent` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestADamagedEntryIsListedAndNeverSent` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestADamagedSlipIsNamedAndHoldsUpNoOther` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
@@ -24,6 +25,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestAKeylessRepeatIsRefusedIfTheAnswerWasNotRead` | d4cfc1f8 | Heir `TestAnAgentRefusesAnOrderWithNoKey`. |
 | `TestAKeylessTradeBlocksNoEqualOneOnceItsOutcomeIsKnown` | d4cfc1f8 | Heir `TestAnAgentRefusesAnOrderWithNoKey`. |
 | `TestALaterTradeOfItsReferenceHidesNoEarlierBuildsTrade` | d4cfc1f8 | Only the upgrade reads earlier builds' trades; heirs in client/upgrade_test.go and `TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce`. |
+| `TestALiarsWordOnItsDiskLengthensNoQueue` | d4cfc1f8 | Nothing. A gateway no longer asks dealers about their disks. |
 | `TestALockedSlipDoesNotOutlastTheTimeout` | d4cfc1f8 | Heir `TestALockedOutboxHoldsUpNoReceiptAndOutlastsNoTimeout`; Weaker: one lock covers the whole queue, so a stopped holder keeps Flush and new orders out until their deadlines. |
 | `TestALongListOfUsesTakesLittleMemory` | d4cfc1f8 | Deleted with the outbox's list of uses. No reference is ever freed, so there is no heir. |
 | `TestAMemberReadsWhatAThiefSignedWithItsKey` | d4cfc1f8 | Heir `TestAMemberReadsWhateverAThiefBindsItTo`. A hidden trade now binds nobody; one that binds is read. |
@@ -107,6 +109,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestFollowingTheAdviceForADamagedSlipDoublesNothing` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestForgetFreesAReferenceInAFolderThatHasLostItsList` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestForgetMakesRoomOnAFullDisk` | d4cfc1f8 | Heirs `TestAFullDiskTakesNoNewOrderAndStillAnswersARepeat` and `TestAFullQueueTakesNoMoreButStillTakesARepeat`. |
+| `TestGatewaysHearOfSlowWritesOnlyAsFarAsTheyLast` | d4cfc1f8 | Dealers are no longer asked. Heir `TestANarrowLinkHasLittleInFlightThroughStalls`. |
 | `TestNoReceiptIsGivenUntilItsUseIsListed` | d4cfc1f8 | Heirs `TestAFullDiskTakesNoNewOrderAndStillAnswersARepeat` and `TestAFullQueueTakesNoMoreButStillTakesARepeat`. |
 | `TestNoRefusalTakesADiskImageAtItsWord` | d4cfc1f8 | Heir `TestNoCopyIsToldThatASavedOfferExpiredUnsaved`. |
 | `TestNoSearchRevivesAReferenceThatWasFreed` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
@@ -115,12 +118,14 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestOnALongLedgerARestoredOutboxRefusesUntilItIsRecovered` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestOnAQuietLedgerANewKeyMarksNoTrade` | d4cfc1f8 | Heirs `TestANewKeyMarksNoDatedOrder` and `TestANewKeyMarksNoOrderWithNoTime`. |
 | `TestOneEarlierDealerDoesNotShowAStandbyToBeInTouch` | d4cfc1f8 | Expected failures for builds that no longer run beside this one. No heirs. I found no code that served only those four. |
+| `TestOnlySlowWritesEarnAnAllowanceAndOnlyUntilBatchesAreFull` | d4cfc1f8 | The allowance is gone. Heir `TestAnOverloadedPathCarriesItsCapacityWhateverItsFixedDelay`. |
 | `TestOnlyTheRequestThatAcceptedAnOfferIsToldSo` | d4cfc1f8 | Heirs `TestAnAgentAcceptsAnOfferUnderOneKey` and `TestAnAgentAcceptsOneOfferUnderAKey`. Weaker by design: after `agent/keys` is lost, or beside another program, a second key may get a receipt and not `replayed`. |
 | `TestOnlyWhatWasNeverSentCanBeWithdrawn` | d4cfc1f8 | A withdrawal ends the key on the ledger; heirs `TestAnAgentSaysWithdrawnOnlyOnceTheLedgerHasEndedTheKey`, `TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved` and `TestAWithdrawalEndsTheAttemptsAtItsOrder`. |
 | `TestRecoveryMendsADamagedSlip` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestRemovingADamagedDraftDoesNotDoubleItsTrade` | d4cfc1f8 | Heirs `TestADamagedOrderIsNeverSentAndHoldsUpNoOther` and `TestAFlippedBitIsReportedAndHarmsOneRecordAtMost`; the queue keeps no draft. |
 | `TestStatusSeesAGatewayWhoseBatchesNoDealerTakes` | d4cfc1f8 | Expected failures for builds that no longer run beside this one. No heirs. I found no code that served only those four. |
 | `TestTheManualStaysShort` | d4cfc1f8 | Nothing. Its cap on words squeezed the manual until it could not be understood. |
+| `TestTheWindowLeavesRoomForTheCapacityWhenAnOverloadBegins` | d4cfc1f8 | Heir `TestTheCapacityIsUsedFromTheStartOfAnOverload`. |
 | `TestTwoOutboxesMayGiveAReferenceToDifferentTrades` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestTypeScriptSendsNothingToAKeyThatIsRetiredInAnOutage` | d4cfc1f8 | Heirs are `TestTypeScriptSavesNothingForAKeyThatIsRetiredInAnOutage` (a draft: unknown_member, nothing saved) and `TestTypeScriptFollowsANameWhoseKeyIsRetiredInAnOutage` (by name: one trade, which the new key reads). |
 | `TestUrgentRenewalsAreNotAllowedBesideAnEarlierDealerThatWasReplaced` | d4cfc1f8 | Nothing. It guarded peers older than d4cfc1f8, which need no longer run beside this build. |

@@ -3,8 +3,8 @@
 // their trades to the dealers in batches, and relays their reads.
 //
 // A gateway keeps only the roster and a few addresses on disk, and nothing that it says needs to be trusted.
-// This package is its I/O. The decisions are in the three below it: pipeline (when to
-// cut and certify a batch), admission (how much to take on) and throttle (whom
+// This package is its I/O. The decisions are in the three below it: pipeline (the life
+// of a batch), admission (how much to take on, and to send on) and throttle (whom
 // to turn away).
 //
 // # Who gives way
@@ -53,7 +53,7 @@
 //   - A TLS handshake: 8 KiB of hellos from a client; the Go client reads 4 KiB from a gateway.
 //   - Time to send a request; to take an answer; to take any of it; between calls: 15 s; 90 s; 30 s; 10 minutes.
 //   - Wait of a query for its list: a third of a beat.
-//   - Wait for a place in a batch: 3 s, then overloaded.
+//   - Wait for a place in a batch: 3 s and twice the time of an ack, then overloaded.
 //   - Life of a batch: 2 minutes, then unavailable.
 //   - Owed to one dealer: 24 MiB, of which 8 MiB or 32 batches are in flight.
 //   - After a quorum has answered: failed deliveries are retried for 2 s, and slow ones awaited for 10 s. That is

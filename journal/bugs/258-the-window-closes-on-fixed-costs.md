@@ -1,6 +1,6 @@
 # 258. The window closes on dealers that are slow at any load
 
-**Status: fixed in part.**
+**Status: fixed.**
 
 **Found by.** `siege` on [one crowded disk](../workloads-on-one-disk.md), where trades were still unsaved 30 s after the load.
 
@@ -38,4 +38,6 @@ CPU bound those runs, and larger batches were slower. The patch was not tried on
 
 **Wrong guesses.** The first was a node that is stuck in catching up. The second was that the 3 s limit on a gateway's queue shed whole members at once; it made under 1% of the simulation's refusals.
 
-**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad` is expected to fail. So is `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, in `make test-overloads`. `TestTradesWaitForSlowDisks`, `TestNoAttemptTimesOutWhileEveryGatewayIsSlow` and, in `make test-slow-disks`, `TestASiegeOnSlowDisksLeavesNoBacklog` fail without the fix.
+**Fix, for any delay.** A gateway now [refuses only for its own queue](../own-queue.md), which also replaced the allowance for disks.
+
+**Tests.** `TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad`, `TestAnOverloadedPathCarriesItsCapacityWhateverItsFixedDelay`, `TestTradesWaitForSlowDisks` and `TestNoAttemptTimesOutWhileEveryGatewayIsSlow`. `make test-overloads` has `TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog`, and `make test-slow-disks` has `TestASiegeOnSlowDisksLeavesNoBacklog`.

@@ -1,6 +1,6 @@
 # 473. A lasting overload refuses quiet members too
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent reviewer, a model, who saw that `TestALastingOverloadSparesMostMembers` was written for under 2,000 refused members, and [then fitted to its result](../cost-of-refusing.md).
 
@@ -21,4 +21,6 @@ So the limit can be met, but only by a longer queue, and that is what makes a na
 A later attempt gave the quarter only to windows of over 256 places. That refused 1,985 members and passed every test of the model, with the worst delay exactly at its limit of 2.5 s. An eighth refused 2,661, and a quarter for members that hold nothing 4,430.
 It was not played on real processes. It lengthens the queue in every overload, and the scene `fivefold` has no margin, so it stayed out too.
 
-**Tests.** The case "all but the busiest" of `TestALastingOverloadSparesMostMembers` is expected to fail.
+**Fix.** Since a gateway [has a queue of its own](../own-queue.md), a longer one no longer reaches the link. So the quarter went in, and the window now shrinks slowly. The model refuses 1,978 members, with a worst delay of 2.47 s at five times the capacity. Both are close to their limits.
+
+**Tests.** `TestALastingOverloadSparesMostMembers`.

@@ -10,6 +10,9 @@
 
 **Attempts.** None was built. A gateway's status names no build, and a new field would also condemn gateways of e4252846, which work. A trial trade needs a member's key, which `status` lacks.
 
-**How it ended.** A live cluster now rolls only from d4cfc1f8, so no gateway of 8315baf runs beside these nodes. No code changed, and each line of `status` is still that process's own word, as the runbook says. A gateway whose links are up and whose every delivery is dropped would still pass for saving.
+**A false ending.** A live cluster now rolls only from d4cfc1f8, so the bug was first closed with no change of code, and its test was deleted. But any gateway whose links were up, and whose every delivery was dropped, still passed for saving.
 
-**Tests.** The test that imitated such a gateway is gone.
+**Fix.** A gateway says that it is not ready once it has sent batches for 15 s and no quorum has acknowledged one. No member can cause that, since a dealer acknowledges a batch of bad shares too.
+The verdict ends with the next ack, or 15 s after the last batch, because a balancer would send a gateway that is not ready nothing to recover by. A gateway that has no trades cannot know, and passes for saving.
+
+**Tests.** `TestStatusSeesAGatewayWhoseBatchesNoDealerTakes`, `TestAGatewayIsNotReadyWhileNoQuorumTakesItsBatches` and `TestTheVerdictOnUnacknowledgedBatchesLapses`.

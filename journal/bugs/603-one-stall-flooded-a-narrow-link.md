@@ -23,4 +23,4 @@ With two stalls in a row, 10 s into the overload, the next 45 s had 155 a second
 
 **Cost.** Disks that turn slow for good get their whole allowance only after eight times a write's time, and trades may be refused until then.
 
-**Tests.** `TestGatewaysHearOfSlowWritesOnlyAsFarAsTheyLast`, `TestOnlySlowWritesEarnAnAllowanceAndOnlyUntilBatchesAreFull` and `make test-collapse SCENE=stall`.
+**Tests.** The allowance [has since been removed](../own-queue.md). `TestANarrowLinkHasLittleInFlightThroughStalls` and `make test-collapse SCENE=stall` guard what replaced it.

@@ -303,7 +303,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [232](232-the-start-of-an-overload-of-cpu.md) | Where CPU binds, an overload can cut saving to under 80% of the capacity | open |
 | [234](234-a-hung-dealer-after-full-disks.md) | After full disks, one dealer that hangs holds a gateway up for a minute | fixed |
 | [245](245-a-burst-was-taken-for-an-overload.md) | A quiet gateway took a burst for an overload | fixed |
-| [258](258-the-window-closes-on-fixed-costs.md) | The window closes on dealers that are slow at any load | fixed in part |
+| [258](258-the-window-closes-on-fixed-costs.md) | The window closes on dealers that are slow at any load | fixed |
 | [260](260-a-dealer-that-stopped-was-blamed.md) | A gateway's log blamed a dealer that had only stopped | fixed |
 | [262](262-a-restart-forgets-a-forging-gateway.md) | A restart forgets that a gateway forged | fixed |
 | [263](263-a-new-gateway-served-a-closed-epoch.md) | A new gateway served an epoch that it knew to be closed | fixed |
@@ -311,7 +311,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [268](268-a-restart-lost-an-uploaded-roster.md) | A restart lost a roster that the gateway had confirmed | fixed |
 | [362](362-a-gateway-asked-only-its-old-peers.md) | A gateway asked only the gateways of its old roster | fixed |
 | [363](363-a-gateway-needed-a-good-roster-file.md) | A gateway did not start without a good roster file | fixed |
-| [473](473-an-overload-refuses-quiet-members.md) | A lasting overload refuses quiet members too | open |
+| [473](473-an-overload-refuses-quiet-members.md) | A lasting overload refuses quiet members too | fixed |
 | [720](720-a-read-raced-the-gateways-stop.md) | A read raced the gateway's stop | fixed |
 | [740](740-a-gateway-without-a-roster-called-members-unknown.md) | A gateway that lacked the roster called true members unknown | fixed |
 

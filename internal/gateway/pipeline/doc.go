@@ -1,7 +1,8 @@
 // Package pipeline is a gateway's side of saving trades in one epoch, as a state
 // machine with no socket, clock or goroutine.
 //
-// A trade waits in a queue until the next beat, when it is cut into a batch. The driver
+// A trade waits in a queue until the next beat, or for longer if the dealers have all that they
+// can take. An admission.Controller decides when it is cut into a batch. The driver
 // builds the batch, has the dealers sign for their columns, delivers it, and reports each
 // dealer's answer. Acks become certificates, which are offered again and again until a block orders them.
 // Every trade ends exactly once: in [Pipeline.Ordered], or as a [Failure].
@@ -45,7 +46,7 @@
 // answer to the public part, and is whole only if that failed.
 //
 // From its first trip on, a batch counts among the few that a gateway may have unacknowledged, and both trips count
-// toward the second after which the dealers are taken to be behind. So an overload makes a gateway send less. A
+// toward the time by which the controller judges the dealers. So an overload makes a gateway send less. A
 // dealer checks public parts in a queue of their own, so that its signatures do not wait for unsealing.
 //
 // Liars can have every dealer fetch f spares, by not signing. They can delay a batch by the wait above.

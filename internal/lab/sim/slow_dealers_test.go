@@ -12,15 +12,12 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 )
 
 // Every step takes long, however few the trades, as when all processes share slow disks or too few cores. See bug 258.
 func TestDealersThatAreSlowAtAnyLoadLeaveNoBacklog(t *testing.T) {
 	fullForm(t)
-	knownbug.SometimesFails(t, 258, `left a backlog`, func(t *testing.T) {
-		Run(t, Options{Seats: 4, Gateways: 2}, tradeBesideSlowDealers)
-	})
+	Run(t, Options{Seats: 4, Gateways: 2}, tradeBesideSlowDealers)
 }
 
 func tradeBesideSlowDealers(t *testing.T, c *Cluster) {
