@@ -673,3 +673,4 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 |---|---|---|
 | [833](833-the-labs-adversary-unsealed-no-keyed-share.md) | The lab's adversary unsealed no share of the keyed form | fixed |
 | [834](834-a-change-of-roster-in-an-overload.md) | A change of roster in an overload halves saving for ten seconds | open |
+| [872](872-a-block-sealed-late-taught-no-wait.md) | A block that was sealed in a later round taught the waits nothing | fixed |

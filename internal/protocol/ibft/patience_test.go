@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/base/quorum"
+
+	"tidewater.example/sealed/internal/protocol/seal"
 )
 
 // The machines are as short of cores as the grid's. Beside 21 dead seats, every block needs the slowest of the rest.
@@ -131,6 +133,27 @@ func TestOnlyACheckedBlockShowsHowLongStoringTakes(t *testing.T) {
 		m.Step(m.now+second, Stored{m.h, m.sealed})
 		if work := m.attempt().Work; (work >= second) != (judged == Good) {
 			t.Errorf("with the judgement %d, the work is %v", judged, work)
+		}
+	}
+}
+
+// When work turns slow, the first block is often sealed after its own round has ended.
+func TestABlockThatWasCheckedInAnEarlierRoundShowsHowLongStoringTakes(t *testing.T) {
+	for _, checked := range []bool{true, false} {
+		b, block := newBench(3), stamp{}.block()
+		b.hear(b.order[0], b.proposalOf(block))
+		if checked {
+			b.give(Checked{1, 0, Good})
+		}
+		prepares := b.votes(b.others(), Prepare, 0, block.ID(), 0)
+		again := &Proposal{Round: 1, Block: block, Reports: b.votes(b.others(), Report, 1, seal.BlockID{}, 1), Prepares: prepares}
+		again.Signature = b.keys[b.order[1]].Sign(again.Statement(1))
+		b.hear(b.order[1], again)
+		stores := all[Store](b.hear(b.order[1], b.votes(b.others(), Commit, 1, block.ID(), 0)))
+		b.time += second
+		b.give(Stored{1, stores[0].Sealed})
+		if work := b.attempt().Work; (work >= second) != checked {
+			t.Errorf("checked: %v; the work is %v", checked, work)
 		}
 	}
 }

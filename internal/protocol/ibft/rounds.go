@@ -269,6 +269,7 @@ func (m *Machine) enter(r int) {
 	if m.running && !m.again {
 		m.endAttempt(m.outcome)
 	}
+	m.checked = m.lastChecked()
 	m.round, m.fetch, m.fresh[Report], m.active = round{r: r}, fetch{}, true, true
 }
 
