@@ -22,7 +22,10 @@ A busy committee of 22 beside lockers, over links with 150 ms of noise, was not 
 
 In the fourth, an honest turn takes 330 ms and follows a quick one. To all but its proposer it looks like a liar's, which must end much sooner if a row of 21 is to take under 6 s. A reserve of time for the first slow turns would meet both limits, but liars could spend it, and `TestAdaptiveLiarsHoldNoBatchForLongAndGrowNoWait` allows them no longer wait at all.
 
-**Tests.** `TestARowOfFourLiarsCostsNoHonestTurn`, `TestHonestTurnsDoNotFail` and `TestAStarvedCommitteeLosesFewTurns`. The case "one slow dealer" is expected to fail. So are `TestABusyCommitteeOfSixtyFourAdaptsOnce` and the waits of `TestABusyCommitteeAdaptsBesideLockers`, which are the two lost limits at their old sizes. The old engine's "level 0" is there taken as no wait over 1 s.
+[Votes to all](../votes-to-all.md) meet the fourth limit, at 10 seats and at 64, because the slow dealer's turn then has fewer hops. A dealer that is slower still would miss it again, and collected votes miss it as before.
+They change neither of the other two. [Bug 872](872-a-block-sealed-late-taught-no-wait.md) was one cause of a long stall when work turns slow at once.
+
+**Tests.** `TestARowOfFourLiarsCostsNoHonestTurn`, `TestHonestTurnsDoNotFail` and `TestAStarvedCommitteeLosesFewTurns`. The case "one slow dealer" is expected to fail with collected votes. So are `TestABusyCommitteeOfSixtyFourAdaptsOnce` and the waits of `TestABusyCommitteeAdaptsBesideLockers`, which are the two lost limits at their old sizes. The old engine's "level 0" is there taken as no wait over 1 s.
 
 **Cost.** A liar's turn is longer where dealers store blocks slowly, up to 2 s.
 

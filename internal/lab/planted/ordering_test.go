@@ -9,10 +9,11 @@ const (
 	patienceGo = ibftDir + "patience.go"
 	actionsGo  = "internal/node/consensus/actions.go"
 
-	ibftChaos = "protocol/ibft.TestChaosNeitherForksNorHalts"
-	ibftBugs  = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
-	ibftRow   = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
-	ibftGrows = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
+	ibftChaos  = "protocol/ibft.TestChaosNeitherForksNorHalts"
+	ibftBugs   = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
+	ibftGather = "protocol/ibft.TestLiarsThatGatherQuorumsCostNoHonestTurn"
+	ibftRow    = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
+	ibftGrows  = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
 )
 
 // orderingFlaws each take one rule out of the ordering engine, its record or its driver.
@@ -34,6 +35,13 @@ var orderingFlaws = []flaw{
 	{"a lost record is taken for a new one", []edit{{votingGo, "return m.h <= m.before.Forgotten || ", "return "}}, ibftChaos},
 	{"an old copy wins", []edit{{ibftDir + "record.go", "s.Height > r.Height", "s.Height < r.Height"}}, ibftChaos},
 	{"any block answers a request", []edit{{ibftDir + "fetch.go", " || b.ID() != m.wantedFrom(from)", ""}, {ibftDir + "fetch.go", "b.ID() != s.owes", "false"}}, ibftChaos},
+
+	{"a proposer keeps prepares that it is shown", []edit{{votingGo, "m.onPrepares(v)", "m.prepares = v"}}, ibftGather},
+	{"a dealer that owes a vote keeps the seal", []edit{{votingGo, "from != proposer && !hasVoted", "false && hasVoted"}}, ibftGather},
+	{"a fetched block's seal is kept", []edit{{ibftDir + "machine.go", "m.deciding() && tip.Height == m.h", "false"}}, ibftGather},
+	{"a commit excuses a prepare", []edit{{votingGo, "m.cast[Prepare] && ", ""}}, "protocol/ibft.TestADealerThatOwesAVoteGivesTheProposerTheSeal"},
+	{"gathered votes are not checked", []edit{{ibftDir + "ballots.go", "seats.Len() >= m.n.Quorum() && unchecked != 0", "false"}}, "protocol/ibft.TestAForgedVoteMakesNoQuorumAtAnyDealer"},
+	{"an early commit replaces its prepare", []edit{{ibftDir + "receive.go", "Prepare: earlyPrepare,", "Prepare: earlyCommit,"}}, "protocol/ibft.TestADealerThatIsABlockBehindSealsFromEarlyVotes"},
 
 	{"a turn gets its time again", []edit{{ibftDir + "rounds.go", "m.start, m.againAt = s.begunAt, m.now", "m.againAt = m.now"}}, ibftRow},
 	{"a dealer that is left behind is not told", []edit{{ibftDir + "machine.go", "m.send(waiting, m.status())", "_ = waiting"}}, "protocol/ibft.TestASeatThatHasGivenUpIsToldOfTheNextHeight"},

@@ -40,12 +40,13 @@ func TestHonestTurnsDoNotFail(t *testing.T) {
 	const lost = `honest turns were lost: .*halted: false`
 	symptoms := map[string]string{"one slow dealer": lost}
 	for name, sc := range map[string]scenario{
-		"three sites":                 {Link: 20 * ms},
-		"three sites with lockers":    {Faulty: locker, Link: 20 * ms},
-		"three sites with late locks": {Faulty: hide, Link: 20 * ms},
-		"busy":                        {Heavy: 20},
-		"busy with lockers":           {Faulty: locker, Heavy: 12, Jitter: true},
-		"one slow dealer":             {Faulty: late, Slow: 150 * ms},
+		"three sites":                   {Link: 20 * ms},
+		"three sites with lockers":      {Faulty: locker, Link: 20 * ms},
+		"three sites with late locks":   {Faulty: hide, Link: 20 * ms},
+		"busy":                          {Heavy: 20},
+		"busy with lockers":             {Faulty: locker, Heavy: 12, Jitter: true},
+		"one slow dealer":               {Faulty: late, Slow: 150 * ms, Voting: collected},
+		"one slow dealer, votes to all": {Faulty: late, Slow: 150 * ms, Voting: toAll},
 	} {
 		sc.Seats, sc.Row, sc.For = sized(10, 64), 3, 4*second
 		losesNoTurn(t, name, sc, 2*second, symptoms[name])

@@ -247,14 +247,15 @@ func TestOtherTroublesHaltNothing(t *testing.T) {
 	})
 }
 
-func sendsNoMore(t *testing.T, seats int, slowed map[string]scenario) {
+func sendsNoMore(t *testing.T, seats int, v voting, slowed map[string]scenario) {
 	const length = 20 * second
-	quick := holds(t, scenario{Seats: seats, For: length}, second)
-	if perBlock := quick.Messages / quick.Blocks; perBlock > 5*seats {
+	quick := holds(t, scenario{Seats: seats, Voting: v, For: length}, second)
+	most := map[voting]int{collected: 5 * seats, toAll: 2*seats*seats + seats}[v]
+	if perBlock := quick.Messages / quick.Blocks; perBlock > most {
 		t.Errorf("a block takes %d messages", perBlock)
 	}
 	for name, sc := range slowed {
-		sc.Seats, sc.For = seats, 10*length
+		sc.Seats, sc.Voting, sc.For = seats, v, 10*length
 		slow := holds(t, sc, 10*time.Minute)
 		t.Logf("slow %s: %d messages and %d copies of blocks, against %d and %d", name, slow.Messages/10, slow.Copies/10, quick.Messages, quick.Copies)
 		if slow.Messages/10 > quick.Messages || slow.Copies/10 > quick.Copies {
@@ -265,13 +266,15 @@ func sendsNoMore(t *testing.T, seats int, slowed map[string]scenario) {
 
 func TestASlowCommitteeSendsNoMoreThanAQuickOne(t *testing.T) {
 	t.Parallel()
-	sendsNoMore(t, sized(16, 64), map[string]scenario{"disks": {Sync: 3 * second}, "work": {Heavy: 150}})
-	sendsNoMore(t, 16, map[string]scenario{"links": {Noise: second}})
+	for _, v := range []voting{collected, toAll} {
+		sendsNoMore(t, sized(16, 64), v, map[string]scenario{"disks": {Sync: 3 * second}, "work": {Heavy: 150}})
+		sendsNoMore(t, 16, v, map[string]scenario{"links": {Noise: second}})
+	}
 }
 
 func TestSixtyFourSeatsSendNoMoreOverSlowLinks(t *testing.T) {
 	t.Parallel()
-	sendsNoMore(t, 64, map[string]scenario{"links": {Noise: second}})
+	sendsNoMore(t, 64, collected, map[string]scenario{"links": {Noise: second}})
 }
 
 func TestAnIdleCommitteeIsQuiet(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 
 var votings = []voting{collected, toAll, allButOne, drawnAgain}
 
+// -voting plays the older scenarios with votes to all, as `make test-ordering` does. It is off because that takes
+// three times as long. Set it after changing the rounds or the waits. See journal/votes-to-all.md.
 var defaultVoting = flag.String("voting", string(collected), "where votes go in the scenarios that do not say")
 
 func (p *node) votesToAll() bool {
