@@ -23,3 +23,7 @@ The sentences are fixed, and name no path or address, since strangers may ask. W
 
 **What is not in the table.** Whether a node answers a reader is still a latch that the catch-up planner sets, and depends on the key that asks. The archiver's `Whole` and `Fit` are one fact each, so their own reasons reach only the log.
 The word in the column of `sealed status` for a whole committee still comes from the flags of each reply. The change added about 360 lines of product, where the review had expected to save 150 to 250.
+
+**A test that failed once afterwards.** `TestHandoversDoNotUseUpTheLastOfTheRoom` saw one more block after its loss of power. It leaves each disk 6.00% free, and a dealer stops voting under 6.25%.
+Printing the room, on the code before this change, showed that half of the nodes had come back to 6.39% by then, in each of three runs. A running node waits for 7.8%, but one that starts again does not know that it had stopped.
+Two dealers of four were over the line in those runs, and a third would make a block. We infer that this is what happened, and did not catch it again. The node is within its rule, so the test now sets the room again before the loss of power.

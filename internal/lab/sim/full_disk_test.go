@@ -165,6 +165,10 @@ func TestHandoversDoNotUseUpTheLastOfTheRoom(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				r.readsFirstAndLast("once the dealers have stopped voting")
+				// A node that has since removed an old epoch's files is just over half of its reserve, and may rightly vote after a start.
+				for _, p := range c.Nodes() {
+					leave(p, 0.06)
+				}
 				r.blackOut()
 				r.readsFirstAndLast("after a loss of power")
 				if now := r.furthest().Status().Height; now != height {
