@@ -7,7 +7,10 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 func TestTypeScriptOpensTheTradesOfEveryAuditKey(t *testing.T) {
@@ -57,5 +60,20 @@ func TestTypeScriptSavesATradeInFlightUnderTheNewAuditKey(t *testing.T) {
 	r := ts.saves(s.Genesis, task{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body})
 	if trade, err := s.as(readtest.Settlement).Read(within(t, ample), r.ID); err != nil || r.Epoch != 2 || !bytes.Equal(trade.Body, body) {
 		t.Errorf("a trade of epoch %d: %v", r.Epoch, err)
+	}
+}
+
+func TestTypeScriptReadsAllAgainUnderAReplacedKey(t *testing.T) {
+	t.Parallel()
+	s, drafts := acrossAuditKeys(t)
+	ts, profile := newScript(t), s.profile(t, settlement, s.good)
+	p, err := profiles.Load(profile)
+	must(t, err)
+	must(t, p.ReplaceKey([32]byte{stranger}))
+	_, old := readtest.Settlement.GrantKey()
+	s.Decree(&ledger.Decree{Act: ledger.RevokeGrant, Grant: genesis.Grant{Key: old}})
+	s.Grant(readtest.Stranger, 1)
+	for _, d := range drafts {
+		ts.reads(profile, d.ID(), "any", d.Body)
 	}
 }

@@ -110,10 +110,6 @@ var bugs = []bug{
 		{"client/read.go", "r.Trade.To, r.Trade.Body", "r.Trade.To, r.Trade.Body[1:]"},
 	}, []string{"P7: a read gave the wrong trade", "P7: settlement gave the wrong trade"}},
 
-	{"anyone may read", []edit{
-		{"internal/protocol/read/respond.go", "h.commitment(index).Admits(q.Reader)", "true"},
-	}, []string{"P8: a stranger read a trade"}},
-
 	{"a trade's polynomial is a degree short", []edit{
 		{"internal/crypto/share/deal.go", "d.F.AtSeats(d.KeyShares)", "d.F[len(d.F)-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
 	}, []string{"P10: too few dealers opened a trade"}},
@@ -189,3 +185,8 @@ var openThirdWrap = bug{"the third wrap takes no audit key", []edit{
 		}
 		pad := digest.Sum(digest.TradeWrap,`},
 }, []string{"P10: the dealers' secrets opened a trade without its audit key"}}
+
+// This is tried on a ledger with no audit key. On any other the stranger gets the dealers' shares, and still opens nothing.
+var anyoneReads = bug{"anyone may read", []edit{
+	{"internal/protocol/read/respond.go", "h.commitment(index).Admits(q.Reader)", "true"},
+}, []string{"P8: a stranger read a trade"}}

@@ -68,7 +68,7 @@ func run(t *testing.T, trial string, edits []edit) (r report, passed bool) {
 }
 
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, b := range append(bugs, unsyncedColumn, longGrace, keysInGrace, idleStandbys, noRatchet, earlyErasure, openThirdWrap) {
+	for _, b := range append(bugs, unsyncedColumn, longGrace, keysInGrace, idleStandbys, noRatchet, earlyErasure, openThirdWrap, anyoneReads) {
 		t.Run(b.name, func(t *testing.T) { overlay(t, b.edits) })
 	}
 }
@@ -91,6 +91,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	}
 	passes(t, "audit_keys", "bad_committee_opened_without_audit_key reads settled settled_again")
 	openThirdWrap.isCaught(t, "calm")
+	anyoneReads.isCaught(t, "strangers")
 	passes(t, "stalled", "acks_on_disk_at_a_restart")
 	unsyncedColumn.isCaught(t, "stalled")
 	longGrace.isCaught(t, "calm")

@@ -47,6 +47,7 @@ var statuses = map[client.Code]int{
 	code.BadDisclosure:  http.StatusUnprocessableEntity,
 	code.Internal:       http.StatusInternalServerError,
 	code.BadConfig:      http.StatusInternalServerError,
+	code.NoAuditKey:     http.StatusInternalServerError,
 	code.TooOld:         http.StatusInternalServerError,
 	errDamaged:          http.StatusInternalServerError,
 	code.BadInbox:       http.StatusBadGateway,
