@@ -85,6 +85,7 @@ type Heard struct {
 	Member      int32
 	Part        int32         // of the load; its clock gave the times
 	Asked, Done time.Duration // when the watch last dialled an office, and when it gave the item
+	Dated       time.Duration // the time of its block
 	Through     uint64        // the cursor that came with it
 	Position    uint64
 	ID          ID

@@ -121,7 +121,7 @@ func (l *Load) officesOf(w *watcher) *office.Client {
 func (l *Load) follow(ctx context.Context, w *watcher, opened chan<- error) {
 	began := time.Now()
 	for news, err := range w.watch.Follow(ctx) {
-		if err == nil && !news.Current && time.Since(began) > warmTimeout {
+		if opened != nil && err == nil && !news.Current && time.Since(began) > warmTimeout {
 			err = fmt.Errorf("no office is up to date (%v)", news.Outage)
 		}
 		switch {
@@ -167,7 +167,7 @@ func (l *Load) hear(w *watcher, news *office.News) {
 		}
 		got := l.contentOf(item.Author, item.To, item.Data)
 		items = append(items, history.Heard{
-			Member: w.Member, Part: w.Part, Asked: w.dialed.Sub(l.Start), Done: now, Through: news.Cursor.Position,
+			Member: w.Member, Part: w.Part, Asked: w.dialed.Sub(l.Start), Done: now, Dated: item.Time.Sub(l.Start), Through: news.Cursor.Position,
 			Position: item.Position, ID: item.ID, Kind: kindOf(item.Kind), Got: got, Repeats: item.Repeats, EndedBy: item.EndedBy,
 		})
 		if got.From >= 0 && int(got.From) < l.Workload.Honest() {

@@ -23,6 +23,7 @@
 //     heard fails the run. Hearing may outlast the drain, as long as some office gives trades.
 //   - heard_p99_ms: The highest p99, in any 10 s, of the time from when a trade was due until it was heard.
 //     heard_p50_ms is the median of the whole run. Both leave out the trades of heard_apart.
+//   - push_p99_ms: The p99 of the time from a trade's block, as its proposer dated it, until it was heard.
 //   - heard_apart, heard_again_ms: When a fault strikes an office, the trades of its watchers that were unheard then,
 //     or fell due in the next 75 s, are judged apart. The longest that one of them went unheard after the fault began
 //     must be 75 s at most.

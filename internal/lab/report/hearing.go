@@ -17,6 +17,9 @@ type Hearing struct {
 	HeardP50Ms Figure `json:"heard_p50_ms"`
 	HeardP99Ms Figure `json:"heard_p99_ms"` // of the worst window
 
+	// PushP99Ms runs from the time of a trade's block, when that was proposed, and is of the whole run.
+	PushP99Ms Figure `json:"push_p99_ms"`
+
 	// HeardApart counts the trades that those two leave out, because a fault had struck their counterparty's office.
 	HeardApart   int    `json:"heard_apart"`
 	HeardAgainMs Figure `json:"heard_again_ms"` // the longest wait of those, from the fault on
@@ -46,21 +49,22 @@ func (r *Report) addHearing(run Run) {
 	for _, p := range h.Outages {
 		r.Outages[h.Failure(p.Outcome).Code]++
 	}
-	heardAt := make(map[history.ID]time.Duration, len(h.Heard)/2)
-	for _, item := range h.Heard {
-		if item.Member == item.Got.To {
-			heardAt[item.ID] = item.Done
+	heardAs := make(map[history.ID]*history.Heard, len(h.Heard)/2)
+	for i := range h.Heard {
+		if item := &h.Heard[i]; item.Member == item.Got.To {
+			heardAs[item.ID] = item
 		}
 	}
 
 	struckAt, unheard := strikesOf(run), 0
 	waits := make([][]Figure, load/time.Second+1)
+	var pushes []Figure
 	for _, t := range h.Trades {
 		waited := endless
-		done, heard := heardAt[t.ID]
+		item, heard := heardAs[t.ID]
 		if heard {
 			r.Heard++
-			waited = millis(done - t.Due)
+			waited = millis(item.Done - t.Due)
 		} else if t.Outcome == history.OK {
 			unheard++
 		}
@@ -70,7 +74,12 @@ func (r *Report) addHearing(run Run) {
 			continue
 		}
 		waits[t.Due/time.Second] = append(waits[t.Due/time.Second], waited)
+		if heard {
+			pushes = append(pushes, millis(item.Done-item.Dated))
+		}
 	}
+	slices.Sort(pushes)
+	r.PushP99Ms = percentile(pushes, 99)
 	for _, w := range waits {
 		slices.Sort(w)
 	}

@@ -22,7 +22,7 @@ func heardAt(done func(history.Trade) time.Duration) Run {
 		parties := history.Content{From: t.From, To: t.To}
 		h.Heard = append(h.Heard, history.Heard{Member: t.From, ID: t.ID, Got: parties, Done: t.Done}) // its author's does not count
 		if at := done(*t); at > 0 {
-			h.Heard = append(h.Heard, history.Heard{Member: t.To, ID: t.ID, Got: parties, Done: at})
+			h.Heard = append(h.Heard, history.Heard{Member: t.To, ID: t.ID, Got: parties, Done: at, Dated: at - 70*ms})
 		}
 	}
 	return run
@@ -66,7 +66,7 @@ func TestHearing(t *testing.T) {
 	} {
 		r := New(c.run)
 		unmet := strings.Join(r.Unmet, "\n")
-		if r.Heard != c.heard || r.HeardP99Ms != c.p99 || r.HeardAgainMs != c.again || r.CallsPerTrade != 1.02 {
+		if r.Heard != c.heard || r.HeardP99Ms != c.p99 || r.HeardAgainMs != c.again || r.CallsPerTrade != 1.02 || r.PushP99Ms != 70 {
 			t.Errorf("%s: got %+v and %v calls", name, *r.Hearing, r.CallsPerTrade)
 		}
 		if !strings.HasPrefix(unmet, c.unmet) || len(r.Unmet) != min(1, len(c.unmet)) {

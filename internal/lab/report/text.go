@@ -39,7 +39,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("reads", "%d, %d failed, p99 %v ms; %d more by strangers", r.Reads, r.FailedReads, r.ReadP99Ms, r.UnauthorizedReads)
 	line("settled", "%d, at most %v ms behind", r.Settled, r.SettlementLagMs)
 	if h := r.Hearing; h != nil {
-		line("heard", "%d; p50 %v ms, worst window's p99 %v ms", h.Heard, h.HeardP50Ms, h.HeardP99Ms)
+		line("heard", "%d; p50 %v ms, worst window's p99 %v ms; p99 %v ms after the block", h.Heard, h.HeardP50Ms, h.HeardP99Ms, h.PushP99Ms)
 		if h.HeardApart > 0 {
 			line("heard apart", "%d by members whose office was struck, within %v ms", h.HeardApart, h.HeardAgainMs)
 		}
