@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -112,7 +113,7 @@ func (r *PushReader) Step(data []byte) error {
 	}
 	if step.Next != pin {
 		if _, err := v.CheckSteps(from, ledger.Steps{step}); err != nil {
-			return blameOffice(err)
+			return fmt.Errorf("%w; if every office fails so, the cursor is damaged, so start from its bare position", blameOffice(err))
 		}
 	}
 	r.trusted = step.Next

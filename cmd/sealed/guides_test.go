@@ -60,6 +60,10 @@ func TestGuides(t *testing.T) {
 	if got := readFile(t, dir, "office/statement.csv"); !strings.Contains(guides, "```\n"+got+"```") {
 		t.Errorf("the guide does not show this statement:\n%s", got)
 	}
+	heard := readFile(t, dir, "school/heard.json") + readFile(t, dir, "bakery/heard.txt")
+	if !strings.Contains(heard, `"kind":"deal"`) || !strings.Contains(heard, "stands: school sells bakery 42000 Wh") {
+		t.Errorf("the parties heard %s", heard)
+	}
 	var rows string
 	for line := range strings.Lines(readFile(t, dir, "office/trades.csv")) {
 		row := strings.Split(line, ",")

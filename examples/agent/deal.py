@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes a deal between two members' agents, and finds it in the seller's inbox.
+"""Makes a deal between two members' agents, and waits until the seller hears of it.
 
 Usage: deal.py SELLER_URL SELLER_PROFILE BUYER_NAME BUYER_URL BUYER_PROFILE
 
@@ -73,12 +73,12 @@ class Agent:
     def accept(self, key: str, offer: bytes, wait_s: int = 120) -> Receipt:
         return cast(Receipt, json.loads(self._call(f"/v1/deals?wait={wait_s}", key, offer)))
 
-    def inbox(self, after: int = 0) -> Iterator[Item]:
-        more = True
-        while more:
-            page = json.loads(self._call(f"/v1/inbox?after={after}"))
+    def inbox(self, after: int = 0, wait_s: int = 60) -> Iterator[Item]:
+        """Yields the member's trades after a position, and then each new one as it is saved."""
+        while True:
+            page = json.loads(self._call(f"/v1/inbox?after={after}&wait={wait_s}"))
             yield from page["items"]
-            after, more = page["cursor"], page["more"]
+            after = page["cursor"]
 
     def _call(self, path: str, key: Optional[str] = None, body: Optional[bytes] = None) -> bytes:
         headers = {"Authorization": f"Bearer {self.token}"}
@@ -123,6 +123,7 @@ def main(seller_url: str, seller_profile: str, buyer_name: str, buyer_url: str, 
         if item["id"] == receipt["id"]:
             deal = item["deal"]
             print(f"{deal['seller']} sold {deal['buyer']} {deal['amount_wh']} Wh")
+            break
 
 
 if __name__ == "__main__":

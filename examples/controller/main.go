@@ -3,6 +3,10 @@
 //
 //	key=$(sealed key) # keep it with the order, and give it to every run
 //	go run ./examples/controller -profile run/members/m0 -key "$key" -to m1 -wh 42000 -price 72500 -start 2027-06-01T12:00:00Z
+//
+// With -hear it sells nothing, and prints the deals that the member hears of from the office for so long.
+//
+//	go run ./examples/controller -profile run/members/m0 -hear 1h
 package main
 
 import (
@@ -34,11 +38,15 @@ func run(args []string) error {
 	profile := set.String("profile", "", "the seller's profile")
 	buyer := set.String("to", "", "the buyer's name on the roster")
 	key := set.String("key", "", "the order's key, as 'sealed key' prints one; the default is made of the buyer and the start")
+	period := set.Duration("hear", 0, "how long to follow the inbox, in place of selling")
 	set.Uint64Var(&sale.AmountWh, "wh", 1000, "the amount")
 	set.Int64Var(&sale.Price, "price", 70_000, "millionths of the currency for a kWh")
 	set.TextVar(&sale.Start, "start", time.Time{}, "when delivery starts (required)")
 	if err := flags.Parse(set, args); err != nil {
 		return err
+	}
+	if *period > 0 {
+		return hear(*profile, *period)
 	}
 	// Were the start read from the clock, a later run would make another sale.
 	if sale.Start.IsZero() {

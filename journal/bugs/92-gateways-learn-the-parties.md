@@ -10,6 +10,8 @@
 
 **Fix.** None is possible, because no change to the SDKs or gateways alone can work. A member cannot tell a delayed honest gateway from a silent liar, so if one honest gateway is to be enough, it must in the end try them all, the liar included. Anonymous tokens would hide the key, but would need a new way to throttle cheaters, and a controller's address would still name it. That takes a relay run by a further party, which is a new assumption of trust. Until then, admit no gateway whose operator must not know who trades with whom. A member can also use only gateways that it trusts, by `Options.Gateways` in Go or `route` in TypeScript.
 
+**What is left, since the office pushes.** A counterparty that hears by a watch makes no call about the trade, so no gateway learns it ([watching-the-inbox](../watching-the-inbox.md)). A gateway still learns every author, and the counterparty of a trade that is read by `read`, `prove`, a plain `inbox`, `deal cancel ID` or `--read-expired`. Whoever watches the network sees a push follow its block. `TestAWatchCatchesUpThroughHandoversWithOneProofOfTheTip` counts a watcher's calls.
+
 **Tests.** `TestAGatewayCannotLearnThePartiesOfOthersTrades` is expected to fail, with "the spy names both parties". `TestAGatewayLearnsNothingOfPromptCallsAtAnother` is its control.
 
 **Cost.** None.
