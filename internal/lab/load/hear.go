@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/lab/history"
@@ -135,6 +136,10 @@ func (l *Load) follow(ctx context.Context, w *watcher, opened chan<- error) {
 			case <-l.hearing.begun:
 			case <-ctx.Done():
 				return
+			}
+			if w.site != l.Workload.SiteOf(int(w.Member)) { // the report must know whose office a fault strikes
+				w.outage = client.ErrUnavailable.Errorf("the office of the member's own site had failed before the load")
+				l.recordOutage(w)
 			}
 		case opened != nil, ctx.Err() != nil && err != nil:
 		case err != nil:
