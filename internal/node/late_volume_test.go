@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -82,6 +83,33 @@ func TestAStartOnTheWrongFolderCostsOnlyTimeAndLeavesNoShare(t *testing.T) {
 	}
 }
 
+// The true data folders have no record of the new epoch, which looks just like the loss of one.
+func TestDealersThatReturnToTheirTrueFoldersAfterAHandoverVote(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 957, `abstains on its true folder`, func(t *testing.T) { t.Run("cluster", returnsAfterAHandover) })
+}
+
+func returnsAfterAHandover(t *testing.T) {
+	c := newCluster(t, 4, 4).up().quiet()
+	p := c.Nodes()[0]
+	r := c.retiree(p)
+	c.stop(p)
+	stop := c.runAlone(p, func(settings *node.Config) { settings.Dir = c.DataDir(p) + "-typo" })
+	c.until(p, "voted on the wrong folder", func(s *remote.StatusReply) bool { return s.Voting })
+	r.retire()
+	c.until(p, "voted in the next epoch", func(s *remote.StatusReply) bool { return s.Voting && s.Epoch > r.epoch })
+	ok(t, stop())
+	c.stop(c.Nodes()[1]) // so that no block can end an abstention
+
+	c.start(p)
+	c.until(p, "voted on its true folder", func(s *remote.StatusReply) bool {
+		if slices.Contains(c.Remote(p).Refusals(c.ctx), permit.Vote.Refusal(permit.Abstaining)) {
+			t.Fatal("it abstains on its true folder")
+		}
+		return s.Voting
+	})
+}
+
 // A vote that only a stand-in for the watermark has recorded would be forgotten by the next start without the data's volume.
 func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
 	c := newCluster(t, 4, 4).up().quiet()
@@ -121,6 +149,25 @@ func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
 	c.stop(c.Nodes()[1])
 	c.start(p)
 	c.save(1) // which needs its vote at once
+}
+
+// Earlier builds confirmed the watermarks that they began in a bare mount point, and one may still lie there.
+func TestADealerSignsNothingBesideAStandInThatAnEarlierBuildConfirmed(t *testing.T) {
+	c := newCluster(t, 4, 4).up().quiet()
+	p := c.Nodes()[0]
+	c.stop(p)
+	standIn := filepath.Join(t.TempDir(), "key")
+	f, err := watermark.Open(disk.OS, standIn, c.Genesis.ID(), p.Key, watermark.Mark{Height: 1, Epochs: 1})
+	ok(t, err)
+	f.Close()
+
+	c.runAlone(p, func(settings *node.Config) { settings.KeyFile = standIn })
+	c.until(p, "said why it does not vote", func(s *remote.StatusReply) bool {
+		if s.CaughtUp && !s.Behind {
+			t.Fatalf("its height of %d counts, so it trusts the stand-in", s.Height)
+		}
+		return s.CaughtUp && slices.Contains(c.Remote(p).Refusals(c.ctx), permit.Vote.Refusal(permit.Keyless))
+	})
 }
 
 // The node loses power just after its epoch has closed, and its next start gets no further than a certain file.

@@ -34,6 +34,12 @@ func (n *node) openWatermark() (err error) {
 	if err := n.mark.WatchVolume(n.keeper.KeysAreAway); err != nil {
 		return err
 	}
+	// Earlier builds confirmed a watermark that had no key beside it. The true one knows of the node's last seat.
+	if n.keeper.Keyless() && n.mark.Mark().Epochs < past.Epochs {
+		if err := n.mark.Doubt(); err != nil {
+			return err
+		}
+	}
 	n.before = n.mark.Mark()
 	if n.before.Height > v.Tip.Height {
 		n.Log.Warn("the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up",

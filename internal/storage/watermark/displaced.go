@@ -21,9 +21,16 @@ func (f *File) WatchVolume(away func() bool) error {
 		if !away() {
 			return unchanged
 		}
-		m.Unsure, m.recorded = true, false
-		return synced
+		return m.doubt()
 	})
+}
+
+// Doubt makes the mark unsure, for a node whose other files show that this is not its true watermark.
+func (f *File) Doubt() error { return f.change((*Mark).doubt) }
+
+func (m *Mark) doubt() durability {
+	m.Unsure, m.recorded = true, false
+	return synced
 }
 
 // supersedes reports whether nothing is lost if m is written over found.
@@ -52,8 +59,8 @@ func (f *File) replaceIfDisplaced(m *Mark) error {
 	}
 	found, err := read(f.fs, f.path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && f.away != nil && f.away():
-		return nil // the open file is the one that comes back with the volume, so it must stay the current one
+	case f.away != nil && f.away():
+		return nil // the open file is the one that comes back with the volume, so it stays the current one, whatever lies beneath
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrCorrupt):
 	case err != nil:
 		return fmt.Errorf("reading the file that has replaced %s: %w", f.path, err)

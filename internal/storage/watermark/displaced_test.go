@@ -146,3 +146,24 @@ func TestAVolumeThatLeavesARunningNodeReturnsWithEveryVote(t *testing.T) {
 		t.Errorf("the mount point has %d files, and the volume shows a vote at height %d", len(beneath), signed)
 	}
 }
+
+// An earlier start without the volume has left its own watermark beneath the mount point, and that may have decayed since.
+func TestAVolumeThatLeavesARunningNodeUncoversAStandInThatGetsNoVote(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		d, bare, away := used(t, len(life)), folder{t, t.TempDir()}, false
+		bare.open(disk.OS, Mark{Unsure: true}).Close()
+		if damaged {
+			must(t, os.WriteFile(filepath.Join(bare.dir, "key"+Suffix), []byte("junk"), 0o600))
+		}
+		f, standIn := d.open(disk.OS, Mark{}), bare.contents()
+		must(t, f.WatchVolume(func() bool { return away }))
+		volume := folder{t, filepath.Join(t.TempDir(), "detached")}
+		must(t, errors.Join(os.Rename(d.dir, volume.dir), os.Rename(bare.dir, d.dir)))
+		away = true
+		must(t, errors.Join(mend(f), f.SetRecord(9, 700, []byte("record"))))
+		untouched := reflect.DeepEqual(d.contents(), standIn)
+		if signed := volume.open(disk.OS, Mark{}).Mark().Signed; !untouched || signed != 700 {
+			t.Errorf("damaged: %v; the stand-in is untouched: %v, and the volume shows a vote at height %d", damaged, untouched, signed)
+		}
+	}
+}

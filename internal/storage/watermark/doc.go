@@ -34,6 +34,7 @@
 // It tells no height and does not count itself, so it needs a quorum of other dealers to catch up, or f + 1 to
 // answer. In the epoch that then sits it abstains for two blocks. If the folder had no key either, the true watermark
 // may only be away, and would miss every vote. So the new one stays unsure, and the node does not vote, until it has a key.
+// So it is with one that is found with no key beside it, and knows nothing of the last seat that the node's secrets show.
 //
 // A running node writes the file again from memory
 // if it is missing or was replaced by an older one. It looks after each change, before a signature leaves, and once a
