@@ -47,7 +47,7 @@ func TestTranscripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide, "mark": mark, "monitor": monitor,
-			"sell": sell, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave,
+			"soon": soon, "sell": sell, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave,
 		},
 	})
 }
@@ -108,6 +108,15 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("it never came to that")
+}
+
+// soon PROGRAM ARG... is exec for a program that may fail until the cluster has settled.
+func soon(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(2 * time.Minute); ts.Exec(args[0], args[1:]...) != nil; time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			ts.Fatalf("it never succeeded")
+		}
+	}
 }
 
 // enact ACT ARG... has the authority of the cluster in run propose, sign and apply.

@@ -49,6 +49,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [800](800-a-record-that-was-put-back-still-abstained.md) | A signing record that was put back did not end the abstention | fixed |
 | [925](925-late-mounts-forked-the-order.md) | Volumes that were mounted late forked the order | fixed |
 | [926](926-two-backups-ended-an-abstention.md) | A second backup ended the abstention that the first had begun | fixed |
+| [955](955-a-stand-in-took-the-votes-of-a-running-dealer.md) | A stand-in for the watermark took the votes of a running dealer | fixed |
+| [957](957-a-true-folder-from-the-last-epoch.md) | A true data folder that returns after a handover counts as lost | open |
 
 ## Batches, shares and reads at the dealers
 
@@ -637,6 +639,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [804](804-ready-with-one-copy-of-its-share.md) | A dealer whose key volume had died was ready with one copy of its share | fixed |
 | [823](823-a-failed-sample-cleared-the-alert.md) | A sample that failed cleared `SealedVolumeAtRisk` | fixed |
 | [829](829-no-alert-for-a-stuck-office.md) | No alert covered a stuck office, and a second ledger silenced one | fixed |
+| [956](956-may-stop-allowed-the-last-vote-to-stop.md) | `may-stop` allowed the last vote of a quorum to stop | fixed |
 
 ## Guides and packages
 

@@ -27,7 +27,7 @@ func (r *LedgerReport) MayStop(names []string, spare int) error {
 	}
 	needed := now.seats.Quorum() + spare
 
-	// A process that is not ready counts for nothing already, so it may always be stopped and mended.
+	// A process that counts for nothing already may always be stopped and mended. So each rule holds only against a loss.
 	switch {
 	case then.dealers < now.dealers && then.dealers < needed:
 		return code.Unavailable.Errorf("not now: %d dealers would be ready, and it takes %d and %d to spare; wait until more are ready, or stop fewer",
@@ -37,6 +37,9 @@ func (r *LedgerReport) MayStop(names []string, spare int) error {
 			then.drawn, now.seats.Quorum(), spare)
 	case then.gateways < now.gateways && then.gateways == 0:
 		return code.Unavailable.Errorf("not now: no other gateway is ready with the roster in force; start another first")
+	case then.saving < now.saving && then.saving < needed:
+		return code.Unavailable.Errorf("not now: too few dealers would take trades within reach of a gateway and of each other, since it takes %d and %d to spare; mend the links, wait for more dealers, or stop fewer",
+			now.seats.Quorum(), spare)
 	}
 	return nil
 }
@@ -44,12 +47,13 @@ func (r *LedgerReport) MayStop(names []string, spare int) error {
 // roundingError is more than a sum of 64 fractions can be out by, and less than any one node adds to it.
 const roundingError = 1e-9
 
-// strength counts the processes that are ready.
+// strength counts the processes that are ready, and the dealers on which saving rests.
 type strength struct {
 	seats    quorum.Size
 	dealers  int
 	drawn    float64 // how many of them a draw would seat, on average
 	gateways int
+	saving   int // ready or not
 }
 
 func (r *LedgerReport) strengthWithout(names []string) (s strength) {
@@ -76,7 +80,24 @@ func (r *LedgerReport) strengthWithout(names []string) (s strength) {
 			s.drawn += float64(ready[pool]) / float64(size)
 		}
 	}
+	s.saving = r.savingWithout(names, s.seats)
 	return s
+}
+
+// savingWithout counts the working dealers that one gateway reaches, or those that reach a quorum of each other if they are fewer.
+func (r *LedgerReport) savingWithout(names []string, seats quorum.Size) int {
+	dealers := make(workingDealers)
+	var gateways []workingGateway
+	for _, p := range r.Processes {
+		switch {
+		case !p.working || p.isAmong(names):
+		case p.Seat == nil:
+			gateways = append(gateways, workingGateway{p.Site, p.reaches})
+		default:
+			dealers[*p.Seat] = p.reaches
+		}
+	}
+	return min(dealers.mostReached(gateways), dealers.connected(seats.Quorum()))
 }
 
 func (p Line) isAmong(names []string) bool {

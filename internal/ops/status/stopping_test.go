@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater.example/sealed/internal/base/quorum"
 )
 
 // ledgerOf has pools of three, whose nodes are called d0, a0, b0, d1 and so on. The d nodes are seated.
@@ -18,6 +20,7 @@ func ledgerOf(seats int, unready ...string) *LedgerReport {
 	r.Processes = append(r.Processes, Line{Name: "g0", Address: "gateway.example:7410"}, Line{Name: "g1"})
 	for i, p := range r.Processes {
 		r.Processes[i].ready = !slices.Contains(unready, p.Name)
+		r.Processes[i].working, r.Processes[i].reaches = r.Processes[i].ready && (p.seated || p.Seat == nil), quorum.Size(seats).All()
 	}
 	return r
 }
@@ -64,5 +67,42 @@ func TestNothingMayStopWhileSavingIsInDoubt(t *testing.T) {
 	r.Problem, r.InDoubt = "a partition", true
 	if r.MayStop([]string{"a0"}, DefaultSpare) == nil {
 		t.Error("a standby may stop")
+	}
+}
+
+func TestNothingMayStopThatSavingRestsOn(t *testing.T) {
+	type ailment func(line func(name string) *Line)
+	fetching := func(line func(string) *Line) { line("d1").ready = false }
+	fetchingBesideADeadOne := func(line func(string) *Line) {
+		fetching(line)
+		line("d2").ready, line("d2").working = false, false
+	}
+	gatewaysMissOne := func(line func(string) *Line) { line("g0").reaches, line("g1").reaches = 0b0111, 0b0111 }
+	oneGatewayMissesTwo := func(line func(string) *Line) { line("g1").reaches = 0b0011 }
+	oneDealerIsCutOff := func(line func(string) *Line) {
+		line("d0").reaches, line("d1").reaches, line("d2").reaches, line("d3").reaches = 0b0111, 0b0111, 0b0111, 0b1000
+	}
+	for i, c := range []struct {
+		ails    ailment
+		stop    string
+		refused bool
+	}{
+		{fetching, "d1", false},
+		{fetchingBesideADeadOne, "d1", true},
+		{fetchingBesideADeadOne, "d2", false},
+		{gatewaysMissOne, "d0", true},
+		{gatewaysMissOne, "d3", false},
+		{oneGatewayMissesTwo, "g0", true},
+		{oneGatewayMissesTwo, "g1", false},
+		{oneDealerIsCutOff, "d0", true},
+		{oneDealerIsCutOff, "d3", false},
+	} {
+		r := ledgerOf(4)
+		c.ails(func(name string) *Line {
+			return &r.Processes[slices.IndexFunc(r.Processes, func(p Line) bool { return p.Name == name })]
+		})
+		if err := r.MayStop([]string{c.stop}, DefaultSpare); (err != nil) != c.refused {
+			t.Errorf("case %d, stopping %s: %v", i, c.stop, err)
+		}
 	}
 }
