@@ -42,6 +42,10 @@ func newConn(p *Panel, inner net.Conn, address string) *conn {
 	return c
 }
 
+// NetConn returns the socket beneath, which an office hands to another process once its own is full of watchers.
+// What that process sends is then neither held back, cut nor counted. The member's end still does so for its own bytes.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Read(p []byte) (int, error) {
 	read := c.Conn.Read
 	if c.unread && len(p) > 0 {

@@ -25,6 +25,7 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 	if err != nil {
 		return err
 	}
+	daemon.RelaxTimers()
 	var options client.Options
 	var sockets peer.Sockets = peer.TCP{}
 	if o.Sockets != nil {
@@ -84,9 +85,6 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		metrics.MustRegister(prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
 			func() float64 { return float64(b.Position()) }))
-		ledgerPosition := prometheus.NewGauge(prometheus.GaugeOpts{Name: "sealed_office_ledger_position", Help: "The position of the ledger's last trade, when the office last learned it."})
-		metrics.MustRegister(ledgerPosition)
-		watching.Go(func() { watchLedger(ctx, m, ledgerPosition) })
 		log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)
 		waiting := func(err error) { log.Warn("no gateway has answered for a minute", "error", err) }
 		w := Watching{
@@ -95,22 +93,4 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		}
 		return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
 	})
-}
-
-// ledgerPause is the time between two questions of where the ledger ends.
-const ledgerPause = 30 * time.Second
-
-// watchLedger keeps a gauge at the ledger's last position, against which an alert holds the office's own.
-func watchLedger(ctx context.Context, m *client.Member, position prometheus.Gauge) {
-	for {
-		end, err := m.WithTimeout(ledgerPause).End(ctx)
-		if err == nil { // a ledger that does not answer has alerts of its own
-			position.Set(float64(end - 1))
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(ledgerPause):
-		}
-	}
 }

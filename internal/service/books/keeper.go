@@ -8,15 +8,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/books/proofs"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 const (
 	// pruneEvery is how often the files of expired proofs are removed.
-	pruneEvery = time.Minute
+	pruneEvery = 10 * time.Second
+	// maxReserve bounds the twentieth of a disk that proofs leave free. It takes a minute of 20,000 trades a second.
+	maxReserve = 4 << 30
 	// mendPause is the wait after a failure to mend, such as a full disk, so that the ledger is not read in vain again and again.
 	mendPause = 10 * time.Second
 	// mendSilence is how long a mending may get no trade, as from an archive that is down, before other files have their turn.
@@ -34,14 +38,16 @@ const (
 // a full disk or a lost folder, and when the books are an earlier build's. That is done for a whole file at a time, and never
 // for one member, or the dealers would see which trades are that member's.
 type keeper struct {
-	books  *Books
-	files  *proofs.Writer
-	dir    string
-	keep   time.Duration
-	tips   *tips // whose time says what has expired, so that a wrong clock here removes nothing
-	source RangeSource
-	log    *slog.Logger
-	woken  chan struct{}
+	books     *Books
+	files     *proofs.Writer
+	disk      disk.FS // that says how much room dir has
+	dir       string
+	keep      time.Duration
+	tips      *tips // whose time says what has expired, so that a wrong clock here removes nothing
+	source    RangeSource
+	log       *slog.Logger
+	crowdedMs atomic.Int64 // earlier proofs have expired early, for want of room
+	woken     chan struct{}
 
 	mu      sync.Mutex
 	doubted map[proofs.Segment]time.Time // the files that may lack a proof, and when a watcher last found so
@@ -49,7 +55,9 @@ type keeper struct {
 }
 
 // fromMs returns the time before which proofs have expired.
-func (k *keeper) fromMs() uint64 { return uint64(max(k.tips.time().Add(-k.keep).UnixMilli(), 0)) }
+func (k *keeper) fromMs() uint64 {
+	return uint64(max(k.tips.time().Add(-k.keep).UnixMilli(), k.crowdedMs.Load()))
+}
 
 // put stores the proofs of trades that are about to be committed. A failure does not hold up the books, which bill without them.
 func (k *keeper) put(trades []*client.Trade) {
@@ -84,27 +92,27 @@ func (k *keeper) run(ctx context.Context) error {
 	if err := k.tips.awaitFirst(ctx); err != nil {
 		return err
 	}
-	var prunedAt time.Time
-	for ctx.Err() == nil {
-		var err error
-		if time.Since(prunedAt) >= pruneEvery {
-			if err = k.prune(ctx, prunedAt.IsZero()); err == nil {
-				prunedAt = time.Now()
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	pruning.Go(func() {
+		for started := false; ctx.Err() == nil; sleep(ctx, pruneEvery) {
+			err := k.prune(ctx, !started)
+			if err != nil && ctx.Err() == nil {
+				k.log.Warn("failed to prune the files of proofs", "error", err)
 			}
+			started = started || err == nil
 		}
+	})
+	for ctx.Err() == nil {
 		segment, found := k.takeDoubted()
-		if found {
-			err = errors.Join(err, k.mend(ctx, segment))
-		}
-		if err != nil && ctx.Err() == nil {
-			k.log.Warn("failed to mend or to prune the files of proofs", "error", err)
-			sleep(ctx, mendPause)
-		} else if !found {
+		if !found {
 			select {
 			case <-k.woken:
-			case <-time.After(pruneEvery):
 			case <-ctx.Done():
 			}
+		} else if err := k.mend(ctx, segment); err != nil && ctx.Err() == nil {
+			k.log.Warn("failed to read proofs from the ledger again", "error", err)
+			sleep(ctx, mendPause)
 		}
 	}
 	return ctx.Err()
@@ -112,23 +120,60 @@ func (k *keeper) run(ctx context.Context) error {
 
 // prune removes the files whose proofs have all expired. At the start it also doubts those that a stop may have left short.
 func (k *keeper) prune(ctx context.Context, atStart bool) error {
-	var expired uint64
 	position := k.books.Position()
-	err := k.books.read(ctx, func(v *view) (err error) {
+	held, err := k.files.Segments()
+	if err != nil {
+		return err
+	}
+	var expired uint64
+	err = k.books.read(ctx, func(v *view) (err error) {
 		expired, err = v.savedBefore(time.UnixMilli(int64(k.fromMs())), position)
 		return err
 	})
-	if err == nil {
-		err = k.files.DropBefore(proofs.SegmentOf(expired + 1))
-	}
-	if err != nil || !atStart || expired == position {
+	if err != nil {
 		return err
 	}
-	held, err := k.files.Segments()
-	for _, segment := range suspects(held, proofs.SegmentOf(expired+1), proofs.SegmentOf(position)) {
-		k.doubtLater(segment)
+	first, last := proofs.SegmentOf(expired+1), proofs.SegmentOf(position)
+	for _, segment := range held {
+		if segment < first {
+			err = k.files.Drop(segment)
+		} else if segment < last && k.crowded() {
+			err = k.expireEarly(ctx, segment)
+		} else {
+			break
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	if atStart && expired < position {
+		for _, segment := range suspects(held, first, last) {
+			k.doubtLater(segment)
+		}
+	}
+	return nil
+}
+
+// crowded reports whether the disk is nearly full. The database may be on it too, and billing matters more than old proofs.
+func (k *keeper) crowded() bool {
+	usage, err := k.disk.GetDiskUsage(k.dir)
+	return err == nil && usage.AvailBytes < min(usage.TotalBytes/20, maxReserve)
+}
+
+// expireEarly gives up the proofs of a segment that the books have passed, and of all before it.
+func (k *keeper) expireEarly(ctx context.Context, segment proofs.Segment) error {
+	err := k.books.read(ctx, func(v *view) error {
+		last, err := v.tradesAt(int64(segment.Last()))
+		if err == nil {
+			k.crowdedMs.Store(max(k.crowdedMs.Load(), last[0].timeMs+1))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	k.log.Warn("the disk of the proofs is nearly full, so the oldest expire early; make room, or lower proof_days", "through", segment.Last())
+	return k.files.Drop(segment)
 }
 
 // suspects returns the segments from first to last that a start checks: the last few, those with no file, and
@@ -151,6 +196,7 @@ func (k *keeper) doubtLater(segment proofs.Segment) {
 	if _, doubted := k.doubted[segment]; !doubted {
 		k.doubted[segment] = time.Time{}
 	}
+	signal(k.woken)
 }
 
 // takeDoubted returns the segment that a watcher has missed last, or else the latest.

@@ -144,6 +144,16 @@ func (t *tips) time() time.Time {
 	return t.latest.Time
 }
 
+// position returns that of the latest tip's last trade, or zero.
+func (t *tips) position() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.latest == nil {
+		return 0
+	}
+	return int(t.latest.End - 1)
+}
+
 // roster returns that of the latest tip, or nil.
 func (t *tips) roster() *rosterInForce {
 	t.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/books/proofs"
 	"tidewater.example/sealed/internal/service/books/watchers"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // Watching says how an office serves watches.
@@ -27,7 +28,7 @@ type Watching struct {
 // startWatching starts all that serves watches among the tasks, and returns the listener of the other connections.
 func (s *server) startWatching(ctx context.Context, tasks *errgroup.Group, m *client.Member, listener net.Listener, w Watching, files *proofs.Writer) net.Listener {
 	k := &keeper{
-		books: s.books, files: files, dir: w.Proofs, keep: w.Keep, tips: s.tips, source: m, log: s.log,
+		books: s.books, files: files, disk: disk.OS, dir: w.Proofs, keep: w.Keep, tips: s.tips, source: m, log: s.log,
 		woken: make(chan struct{}, 1), doubted: make(map[proofs.Segment]time.Time),
 	}
 	f := &feed{
@@ -44,6 +45,7 @@ func (s *server) startWatching(ctx context.Context, tasks *errgroup.Group, m *cl
 		gauge := func(name, help string, value func() int) {
 			w.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) }))
 		}
+		gauge("sealed_office_ledger_position", "The position of the ledger's last trade, when the office last learned it.", s.tips.position)
 		gauge("sealed_office_watchers", "The open watches, in all of the office's processes.", pool.Watchers)
 		gauge("sealed_office_processes", "The processes that serve watches, with this one.", pool.Processes)
 	}

@@ -70,7 +70,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 		o.FS = disk.OS
 	}
 	paceCollector(nodeHeadroom)
-	relaxTimers()
+	RelaxTimers()
 	listing := &listing{id: c.ID, listen: c.Listen}
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
@@ -123,7 +123,7 @@ func RunGateway(ctx context.Context, path string, o Options) error {
 	defer p.close()
 	_, inGenesis := p.genesis.Gateway(p.id)
 	paceCollector(gatewayHeadroom(usableMemory()))
-	relaxTimers()
+	RelaxTimers()
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	var browsers *gateway.Browsers

@@ -2,4 +2,5 @@
 
 package daemon
 
-func relaxTimers() {}
+// RelaxTimers does nothing on this system.
+func RelaxTimers() {}

@@ -71,7 +71,7 @@ func TestProofsAreReadAsTheyWerePutInAnyOrderAndAcrossFiles(t *testing.T) {
 	if got := found(t, w, slices.Concat(all, []uint64{5, edge + 2, 3 * edge})...); !slices.Equal(got, all) {
 		t.Errorf("the files have %v", got)
 	}
-	must(t, w.DropBefore(1))
+	must(t, w.Drop(0))
 	if got := found(t, w, all...); !slices.Equal(got, late[2:]) {
 		t.Errorf("after the first is dropped, the files have %v", got)
 	}

@@ -166,11 +166,5 @@ func (w *Writer) Segments() (segments []Segment, _ error) {
 	return segments, err
 }
 
-// DropBefore removes the files of all earlier segments.
-func (w *Writer) DropBefore(first Segment) error {
-	segments, err := w.Segments()
-	for i := 0; err == nil && i < len(segments) && segments[i] < first; i++ {
-		err = os.Remove(segments[i].path(w.dir))
-	}
-	return err
-}
+// Drop removes a segment's file.
+func (w *Writer) Drop(segment Segment) error { return os.Remove(segment.path(w.dir)) }

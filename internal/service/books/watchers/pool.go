@@ -15,10 +15,15 @@ import (
 	"tidewater.example/sealed/api"
 )
 
-// restartGap is the least time from a worker's death to the start of another, in case each dies at once.
-const restartGap = time.Second
+const (
+	// restartGap is the least time from a worker's death to the start of another, in case each dies at once.
+	restartGap = time.Second
+	// localShare is how many watchers the pool's own process takes before it uses workers. Following the ledger makes
+	// garbage so fast that watchers there cost half as much memory again, and each collection has to scan them.
+	localShare = 4096
+)
 
-// A Pool serves an office's watchers, in this process while that has room, and then in workers that it starts as they are needed.
+// A Pool serves an office's watchers, the first in this process, and the rest in workers that it starts as they are needed.
 // A worker holds nothing but connections, so one that dies costs its members a reconnection. All end with the pool's process.
 type Pool struct {
 	settings    Settings
@@ -108,12 +113,12 @@ func (p *Pool) take(ctx context.Context, c *rewound, tracked net.Conn) {
 }
 
 // choose counts a connection into the first process that has room, and returns that, or nil for this one.
-// If all are full, this one takes it, and tells the member so.
+// If no worker has room, this one takes it, and tells the member if it is full too.
 func (p *Pool) choose(ctx context.Context, movable bool) *worker {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var w *worker
-	if movable && int(p.localLoad.Load()) >= p.settings.Capacity {
+	if movable && int(p.localLoad.Load()) >= min(p.settings.Capacity, localShare) {
 		w = p.workerWithRoom(ctx)
 	}
 	if w == nil {

@@ -177,7 +177,7 @@ func TestAMissingProofIsWaitedForAndAnExpiredOneIsRefused(t *testing.T) {
 		o.trade("ann")
 		o.publish(func(*News) { o.horizon.ProofsFromMs = 2 })
 		o.trade("bob")
-		o.must(o.files.DropBefore(1))
+		o.must(o.files.Drop(0))
 		o.watch("ann", officeapi.Watch{Through: 3}).expect("pong 0, expired_cursor, end")
 
 		ann := o.watch("ann", officeapi.Watch{Through: 3, Unproved: true})

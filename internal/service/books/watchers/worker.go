@@ -12,6 +12,8 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,8 @@ const (
 	callsFile, handsFile = 3, 4
 	// handTimeout is how long a worker may take no connection before it is ended.
 	handTimeout = 30 * time.Second
+	// workerGarbage is the garbage that a worker keeps, as a percentage of its heap. That heap is nearly all idle connections.
+	workerGarbage = 15
 )
 
 // A worker is the pool's end of one.
@@ -101,6 +105,10 @@ func RunIfWorker() {
 	if len(os.Args) != 2 || os.Args[1] != workerArgument {
 		return
 	}
+	// Most of what a worker does is to wake for one frame. More threads would spend as much again on waking each other.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(workerGarbage)
+	daemon.RelaxTimers()
 	err := daemon.Main(context.Background(), func(ctx context.Context, _ string, o daemon.Options) error {
 		return work(ctx, slog.New(slog.NewJSONHandler(o.Log, nil)))
 	}, "")
