@@ -114,6 +114,9 @@ func TestOfficesThatAreKilledUnderLoadBillEveryDealOnce(t *testing.T) {
 				if want := fmt.Sprintf("m0 0 %d\nm1 %[1]d 0\n", soldWh.Load()); err == nil && lines != want {
 					err = fmt.Errorf("office %d bills %q, not %q", i, lines, want)
 				}
+				if err == nil {
+					err = hearAll(ctx, members["m0"], addresses[i])
+				}
 				return err
 			}
 		}))
@@ -121,6 +124,29 @@ func TestOfficesThatAreKilledUnderLoadBillEveryDealOnce(t *testing.T) {
 	for _, database := range databases[:fresh] {
 		t.Logf("%d deals, %d rows", deals.Load(), markettest.SameTables(t, databases[fresh], database))
 	}
+}
+
+// hearAll fails unless an office proves every trade of the ledger, once and in order, to a member that is a party to them all.
+func hearAll(ctx context.Context, m *client.Member, address string) error {
+	var heard uint64
+	for news, err := range office.New(m, office.Contact{Address: address}).Watch(office.Cursor{}).Follow(ctx) {
+		if err != nil {
+			return err
+		}
+		for _, item := range news.Items {
+			heard++
+			if item.Position != heard {
+				return fmt.Errorf("position %d is pushed in the place of %d", item.Position, heard)
+			}
+		}
+		if news.Current && news.Cursor.Position != heard {
+			return fmt.Errorf("%d trades of %d are pushed", heard, news.Cursor.Position)
+		}
+		if news.Current {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // dealAtRandom has m0 sell to m1. It saves some deals twice and cancels others, and returns the Wh that are owed for.

@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -27,10 +26,8 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/net/officeapi"
-	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/service/books/markettest"
-	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/office"
 )
 
@@ -41,53 +38,20 @@ var (
 	busyRate     = flag.Int("busy-rate", 0, "measure an office while so many deals a second are made")
 	busyMakers   = flag.Int("busy-makers", 1, "how many members, each with a watch, make those deals' offers")
 	busyDealers  = flag.Int("busy-dealers", 4, "the ledger's dealers")
-	perProcess   = flag.Int("watchers-per-process", 0, "the office's setting")
 )
-
-// A watchedLedger is a real cluster with an office.
-type watchedLedger struct {
-	*devnet.Cluster
-	t      *testing.T
-	office devnet.Process
-	seed   devnet.Seed
-	ledger *client.Ledger
-}
 
 func TestAnOfficesWatchersAtScale(t *testing.T) {
 	if *idleWatchers == 0 && *busyRate == 0 {
 		t.Skip("give -idle-watchers or -busy-rate")
 	}
 	const takers = 32
-	cluster, err := devnet.Create(t.TempDir(), devnet.Options{Dealers: *busyDealers, Gateways: 1, Members: *idleWatchers + *busyMakers + takers, Office: true, OneRoster: true})
-	check(t, err)
-	defer cluster.Close()
-	l := &watchedLedger{Cluster: cluster, t: t, office: cluster.Offices()[0]}
-	settings, err := config.LoadOffice(cluster.ConfigPath(l.office))
-	check(t, err)
-	settings.WatchersPerProcess = *perProcess
-	check(t, os.Remove(cluster.ConfigPath(l.office)))
-	check(t, config.Write(cluster.ConfigPath(l.office), *settings))
-	cluster.Command = []string{"sealed"}
-	defer cluster.Down()
-	check(t, cluster.Up(t.Context()))
-	l.seed, err = cluster.Seed()
-	check(t, err)
-	roster, err := client.LoadRoster(cluster.RosterPath(), cluster.Genesis)
-	check(t, err)
-	l.ledger, err = client.Connect(cluster.Genesis, client.Options{Roster: roster})
-	check(t, err)
-	defer l.ledger.Close()
-
+	l := newWatchedLedger(t, *busyDealers, *idleWatchers+*busyMakers+takers, 0)
 	if *idleWatchers > 0 {
 		l.measureIdle(*busyMakers + takers)
 	}
 	if *busyRate > 0 {
 		l.measureBusy(takers)
 	}
-}
-
-func (l *watchedLedger) member(number int) *client.Member {
-	return l.ledger.Member(l.seed.Keys(devnet.MemberName(number)))
 }
 
 // usage returns the CPU time and the memory of all the office's processes, with shared pages counted once.
@@ -123,9 +87,9 @@ func (l *watchedLedger) measureIdle(firstMember int) {
 	began := time.Now()
 	for i := range count {
 		dialing.Go(func() error {
-			conn, err := l.dialWatch(l.seed.Keys(devnet.MemberName(firstMember + i)))
+			conn, err := l.dialWatch(firstMember + i)
 			if err == nil {
-				go idle(l.t.Context(), conn, &pongs, &ended)
+				go idle(conn, &pongs, &ended)
 			}
 			return err
 		})
@@ -144,29 +108,7 @@ func (l *watchedLedger) measureIdle(firstMember int) {
 	}
 }
 
-// dialWatch returns a watch that the office has admitted.
-func (l *watchedLedger) dialWatch(keys *client.Keys) (*tls.Conn, error) {
-	settings := pin.Client(func(key client.PublicKey) bool { return key == l.office.Key })
-	settings.Certificates, settings.NextProtos = []tls.Certificate{pin.Certificate(keys.Signer())}, []string{officeapi.WatchProtocol}
-	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
-	}
-	conn, err := pin.Dialer(dial).Dial(l.t.Context(), l.office.Address, settings)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := conn.Write(officeapi.AppendFrame(nil, &officeapi.Watch{Ledger: l.Genesis.ID(), Epoch: 1})); err != nil {
-		return nil, err
-	}
-	first, err := officeapi.ReadFromOffice(conn)
-	if refusal, refused := first.(*officeapi.Refusal); refused {
-		err = refusal.Err()
-	}
-	return conn, err
-}
-
-func idle(ctx context.Context, conn *tls.Conn, pongs, ended *atomic.Int64) {
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+func idle(conn *tls.Conn, pongs, ended *atomic.Int64) {
 	var ping func()
 	ping = func() {
 		if _, err := conn.Write(officeapi.AppendFrame(nil, &officeapi.Ping{})); err == nil {

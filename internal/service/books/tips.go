@@ -29,8 +29,8 @@ type tips struct {
 
 	mu        sync.Mutex
 	latest    *provenTip
-	unreached []*provenTip // the oldest first
-	wanted    time.Time
+	unreached []*provenTip  // the oldest first
+	wanted    time.Time     // the earliest since the last request, or zero
 	lost      []client.Span // that are written off
 	lostAsOf  *provenTip    // no later than they were learned, or nil
 }
@@ -109,7 +109,7 @@ func sleep(ctx context.Context, wait time.Duration) bool {
 func (t *tips) want(late time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if late.After(t.wanted) {
+	if t.wanted.IsZero() || late.Before(t.wanted) {
 		t.wanted = late
 	}
 	signal(t.wished)
@@ -125,6 +125,7 @@ func (t *tips) date(ctx context.Context) error {
 		}
 		t.mu.Lock()
 		wanted := t.wanted
+		t.wanted = time.Time{}
 		t.mu.Unlock()
 		if t.time().Before(wanted) {
 			t.member.EndAfter(ctx, wanted)

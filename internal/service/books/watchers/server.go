@@ -1,6 +1,7 @@
 package watchers
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -149,6 +150,7 @@ func (s *Server) file(w *watcher) {
 }
 
 // askForTime asks for one block for all whose time has come by this machine's clock, but not by the ledger's.
+// It names the earliest, since a block is dated as it is made, and since this clock may be fast.
 func (s *Server) askForTime(ctx context.Context) {
 	for ticks := time.Tick(wishEvery); ; {
 		select {
@@ -160,7 +162,7 @@ func (s *Server) askForTime(ctx context.Context) {
 		s.mu.Lock()
 		for w := range s.waiting {
 			if wish := w.progress.wish; wish != nil && wish.TimeMs > s.horizon.TimeMs && wish.TimeMs <= now {
-				wanted = max(wanted, wish.TimeMs)
+				wanted = min(cmp.Or(wanted, now), wish.TimeMs)
 			}
 		}
 		s.mu.Unlock()

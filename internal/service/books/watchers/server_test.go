@@ -157,10 +157,10 @@ func TestWhatIsNoWatchOfThisLedgerIsRefused(t *testing.T) {
 func TestOneTimeIsAskedForAllWhoWaitAndEachIsToldWhenItHasCome(t *testing.T) {
 	everywhere(t, func(t *testing.T, o *office) {
 		ann, bob := o.watchFromNow("ann"), o.watchFromNow("bob")
-		bob.send(&officeapi.Ping{TimeMs: math.MaxInt64}) // no block can be dated so
-		bob.expect("pong 0")
 		ann.send(&officeapi.Ping{TimeMs: 3})
 		ann.expect("pong 0")
+		bob.send(&officeapi.Ping{TimeMs: 4})
+		bob.expect("pong 0")
 		if wanted := <-o.wanted; wanted != 3 {
 			t.Errorf("the time %d is asked for", wanted)
 		}
@@ -168,6 +168,8 @@ func TestOneTimeIsAskedForAllWhoWaitAndEachIsToldWhenItHasCome(t *testing.T) {
 		o.trade("cho")
 		o.trade("cho")
 		ann.expect("pong 3")
+		o.trade("cho")
+		bob.expect("pong 4")
 	})
 }
 
