@@ -15,6 +15,7 @@ import (
 func (p *play) replaceAuthority() {
 	old, heirs := p.path("authority"), p.path("heirs")
 	check(os.Mkdir(heirs, 0o700))
+	writeFile(filepath.Join(heirs, "audit.key"), must(os.ReadFile(filepath.Join(old, "audit.key")))) // they need it to sign grants
 	act := []any{"replace-authority", "--threshold", 2}
 	for i := range 3 {
 		public := must(sealed("authority", "keygen", "--out", filepath.Join(heirs, fmt.Sprint("key", i))))
