@@ -62,9 +62,11 @@ func TestTradesAreReadWhileEveryDiskIsFull(t *testing.T) {
 }
 
 // leave sets the size of a node's disk so that a share of it is free. The reserve is an eighth.
-func leave(p *Process, free float64) {
+func leave(p *Process, free float64) { p.Size.Store(sizeThatLeaves(p, free)) }
+
+func sizeThatLeaves(p *Process, free float64) int64 {
 	v := p.running.Load().disk
-	p.Size.Store(int64(float64(v.used(v.dir)) / (1 - free)))
+	return int64(float64(v.used(v.dir)) / (1 - free))
 }
 
 // saveLarge saves trades of 64 KB, one a second, and returns the first error.
@@ -166,8 +168,9 @@ func TestHandoversDoNotUseUpTheLastOfTheRoom(t *testing.T) {
 				time.Sleep(time.Minute)
 				r.readsFirstAndLast("once the dealers have stopped voting")
 				// A node that has since removed an old epoch's files is just over half of its reserve, and may rightly vote after a start.
+				// So that room is taken away again, but a node that has used room up gets none back.
 				for _, p := range c.Nodes() {
-					leave(p, 0.06)
+					p.Size.Store(min(p.Size.Load(), sizeThatLeaves(p, 0.06)))
 				}
 				r.blackOut()
 				r.readsFirstAndLast("after a loss of power")
