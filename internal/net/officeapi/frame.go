@@ -9,7 +9,7 @@ import (
 )
 
 // A Message is what one frame of a watch holds. A member sends a *Watch and then *Ping.
-// An office sends *Pong, *Record, *Block, *Batch, *Step, *Committee and *Refusal.
+// An office sends *Pong, *Record, *Amended, *Block, *Batch, *Step, *Committee and *Refusal.
 type Message interface {
 	wire.Value
 	kind() kind
@@ -28,6 +28,7 @@ const (
 	kindStep
 	kindCommittee
 	kindRefusal
+	kindAmended
 )
 
 func (*Watch) kind() kind     { return kindWatch }
@@ -38,6 +39,7 @@ func (*Block) kind() kind     { return kindBlock }
 func (*Batch) kind() kind     { return kindBatch }
 func (*Step) kind() kind      { return kindStep }
 func (*Committee) kind() kind { return kindCommittee }
+func (*Amended) kind() kind   { return kindAmended }
 func (*Refusal) kind() kind   { return kindRefusal }
 
 const (
@@ -83,6 +85,8 @@ func ReadFromOffice(r io.Reader) (Message, error) {
 			return new(Step)
 		case kindCommittee:
 			return new(Committee)
+		case kindAmended:
+			return new(Amended)
 		case kindRefusal:
 			return new(Refusal)
 		}

@@ -31,7 +31,7 @@ func TestAFrameIsReadOnlyWholeAndInItsOwnDirection(t *testing.T) {
 	}
 	for _, m := range []Message{
 		&Pong{Position: 3}, &Record{Position: 4, Proof: make([]byte, MaxProofPart)}, &Block{[]byte{1}}, &Batch{[]byte{2}},
-		&Step{[]byte{3}}, &Committee{make([]byte, ledger.MaxProvenCommittee)}, &Refusal{Reason: code.ExpiredCursor},
+		&Amended{Record{EndedBy: 5}}, &Step{[]byte{3}}, &Committee{make([]byte, ledger.MaxProvenCommittee)}, &Refusal{Reason: code.ExpiredCursor},
 	} {
 		check(m, ReadFromOffice, ReadFromMember)
 	}

@@ -112,8 +112,8 @@ func (e *edit) post(batch []*posting) error {
 // knownVoids are those of the deliveries that an edit has read, with its own, by deal.
 type knownVoids map[delivery]map[string][]void
 
-// add returns the position by which this void and another have told both parties, or zero if they have not.
-func (k knownVoids) add(v *view, sent void) (int64, error) {
+// of returns the known voids of the same deal as one.
+func (k knownVoids) of(v *view, sent *void) ([]void, error) {
 	ofDeal, known := k[sent.delivery]
 	if !known {
 		ofDeal = make(map[string][]void)
@@ -127,16 +127,22 @@ func (k knownVoids) add(v *view, sent void) (int64, error) {
 	} else if !known {
 		err = v.deliveredAt(&stored, sent.delivery, keep)
 	}
+	return ofDeal[string(sent.deal)], err
+}
+
+// add returns the position by which this void and another have told both parties, or zero if they have not.
+func (k knownVoids) add(v *view, sent void) (int64, error) {
+	others, err := k.of(v, &sent)
 	if err != nil {
 		return 0, err
 	}
 	var bothTold int64
-	for _, other := range ofDeal[string(sent.deal)] {
+	for _, other := range others {
 		if other.sentTo != sent.sentTo {
 			bothTold = min(cmp.Or(bothTold, math.MaxInt64), max(other.position, sent.position))
 		}
 	}
-	ofDeal[string(sent.deal)] = append(ofDeal[string(sent.deal)], sent)
+	k[sent.delivery][string(sent.deal)] = append(others, sent)
 	return bothTold, nil
 }
 

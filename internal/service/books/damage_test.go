@@ -54,12 +54,22 @@ func answersIn(ctx context.Context, b *books.Books, through uint64) (all []strin
 		}))
 	}
 	note(b.Inbox(ctx, "bob", office.Query{Since: markettest.Now.Add(time.Millisecond)}, through))
-	news, err := b.News(ctx, 0, through)
-	for _, e := range news {
-		fmt.Fprintln(&text, *e)
-	}
-	note(nil, err)
 	return all
+}
+
+// answersAndNews is answers, with what watchers are sent.
+func answersAndNews(t *testing.T, b *books.Books, through uint64) []string {
+	all := answers(t, b, through)
+	defer b.ForgetFault()
+	news, err := b.News(t.Context(), 0, through)
+	if err != nil {
+		return append(all, failed)
+	}
+	var text strings.Builder
+	for _, e := range news {
+		fmt.Fprintln(&text, books.Describe(e))
+	}
+	return append(all, text.String())
 }
 
 // trueOrFailed fails the test if any answer is wrong, and reports whether any has failed.
@@ -77,7 +87,7 @@ func TestNoChangedOrMissingRowGivesAWrongAnswer(t *testing.T) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m := markettest.New(t, names...)
 		b := open(t, newDatabase(t), m, medley(m, 90)...)
-		want := answers(t, b, 90)
+		want := answersAndNews(t, b, 90)
 		for table, changes := range map[string]string{
 			"office":    "position = 30; total = 1; ledger = substr(ledger, 2)",
 			"trades":    "position = position + 90; id = substr(id, 2); time_ms = 0; kind = 'other'; author = 'bob'; counterparty = 'cho'; deal = id",
@@ -97,14 +107,14 @@ func TestNoChangedOrMissingRowGivesAWrongAnswer(t *testing.T) {
 			must(t, b.Exec("CREATE TABLE good AS SELECT * FROM "+table))
 			for _, damage := range damages {
 				must(t, b.Exec(damage))
-				if !trueOrFailed(t, damage, answers(t, b, 90), want) {
+				if !trueOrFailed(t, damage, answersAndNews(t, b, 90), want) {
 					t.Errorf("no answer noticed %s", damage)
 				}
 				must(t, b.Exec("DELETE FROM "+table+"; INSERT INTO "+table+" SELECT * FROM good"))
 			}
 			must(t, b.Exec("DROP TABLE good"))
 		}
-		if trueOrFailed(t, "no damage", answers(t, b, 90), want) {
+		if trueOrFailed(t, "no damage", answersAndNews(t, b, 90), want) {
 			t.Error("sound tables are refused")
 		}
 	})
@@ -115,7 +125,7 @@ func TestNoFlippedBitGivesAWrongAnswer(t *testing.T) {
 	t.Parallel()
 	m, path := markettest.New(t, names...), markettest.Databases["SQLite"](t)
 	trades := medley(m, 60)
-	want := answers(t, open(t, markettest.Databases["SQLite"](t), m, trades...), 60)
+	want := answersAndNews(t, open(t, markettest.Databases["SQLite"](t), m, trades...), 60)
 	must(t, open(t, path, m, trades[:45]...).Close())
 	good, err := os.ReadFile(path)
 	must(t, err)
@@ -134,7 +144,7 @@ func TestNoFlippedBitGivesAWrongAnswer(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		if b.Follow(t.Context(), source{m.Roster, trades}) == nil && trueOrFailed(t, fmt.Sprint("a flip in byte ", at), answers(t, b, 60), want) {
+		if b.Follow(t.Context(), source{m.Roster, trades}) == nil && trueOrFailed(t, fmt.Sprint("a flip in byte ", at), answersAndNews(t, b, 60), want) {
 			noticed++
 		}
 		b.Close()

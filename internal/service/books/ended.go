@@ -1,8 +1,10 @@
 package books
 
 import (
+	"maps"
 	"sync"
 
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/recent"
 )
 
@@ -47,13 +49,18 @@ func (k *knownEndings) charge(d delivery, e *endingsOf, count int) {
 	k.byDelivery.Put(d, e, 4+count)
 }
 
-// links returns, for each trade that accepts a deal, the position that accepted it first if that is another,
-// and the one up to through that ended it. The view must have reached through.
+// links returns, for each trade that accepts a deal, the position that accepted it first if that is another. For each that
+// accepts or voids one, it returns the position up to through that ended it. The view must have reached through.
 func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, endedBy []int64, _ error) {
 	sales, err := v.salesOf(trades)
 	if err != nil {
 		return nil, nil, err
 	}
+	voided, err := v.voidedBy(trades)
+	if err != nil {
+		return nil, nil, err
+	}
+	maps.Copy(sales, voided)
 	var returns, part int64
 	err = v.query(`SELECT sum FROM sums WHERE list = $1`, []any{returnsList.name}, []any{&part}, func() { returns = plus(returns, part) })
 	if err != nil {
@@ -73,6 +80,25 @@ func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, e
 		}
 	}
 	return repeats, endedBy, nil
+}
+
+// voidedBy returns, by the position of each void among some trades, as much of a sale as it takes to find its deal's ending.
+func (v *view) voidedBy(trades []trade) (map[int64]sale, error) {
+	var positions []int64
+	for _, t := range trades {
+		if t.kind == string(deal.KindVoid) && !v.trusting { // unchecked voids have no delivery
+			positions = append(positions, t.position)
+		}
+	}
+	voids, err := rowsAt(v, void{}, positions)
+	if err == nil && len(voids) != len(positions) {
+		return nil, v.damaged("voids lacks the row of a trade")
+	}
+	sales := make(map[int64]sale, len(voids))
+	for position, sent := range voids {
+		sales[position] = sale{position: position, deal: sent.deal, delivery: sent.delivery}
+	}
+	return sales, err
 }
 
 func (k *knownEndings) endedBy(v *view, sold *sale, through, returns int64) (int64, error) {

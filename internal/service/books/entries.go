@@ -1,12 +1,13 @@
 package books
 
-// These are the reads that watches make. The inbox gives the same entries, without the parties' names.
+// These are the reads that watches make. The inbox gives the same entries, with less in each.
 
 import (
 	"context"
 	"slices"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
@@ -33,7 +34,7 @@ func (b *Books) entries(v *view, trades []trade, through uint64) ([]*watchers.En
 	for i, t := range trades {
 		entries[i] = &watchers.Entry{
 			Position: uint64(t.position), TimeMs: uint64(t.timeMs), ID: client.ID(t.id), Repeats: uint64(repeats[i]), EndedBy: uint64(endedBy[i]),
-			Author: string(t.author), Counterparty: string(t.counterparty),
+			Void: t.kind == string(deal.KindVoid), Author: string(t.author), Counterparty: string(t.counterparty),
 		}
 	}
 	return entries, nil
@@ -47,6 +48,16 @@ func (b *Books) entriesAt(v *view, positions []int64, through uint64) ([]*watche
 		return nil, err
 	}
 	return b.entries(v, trades, through)
+}
+
+// news returns the entries of all members for the consecutive trades after a position.
+func (b *Books) news(v *view, trades []trade, after uint64) ([]*watchers.Entry, error) {
+	through := after + uint64(len(trades))
+	entries, err := b.entries(v, trades, through)
+	if err != nil {
+		return nil, err
+	}
+	return b.amend(v, entries, entries, "", through)
 }
 
 // tradesBetween returns all trades after one position and up to another, which the books have reached.
@@ -84,7 +95,13 @@ func (b *Books) page(ctx context.Context, span watchers.Span) (page watchers.Pag
 				break
 			}
 		}
-		page.Entries, err = b.entriesAt(v, positions, span.Through)
+		if page.Entries, err = b.entriesAt(v, positions, span.Through); err != nil {
+			return err
+		}
+		voids, err := b.voidsBetween(v, span.After, page.Through)
+		if err == nil {
+			page.Entries, err = b.amend(v, page.Entries, voids, span.Member, span.Through)
+		}
 		return err
 	})
 	return page, err

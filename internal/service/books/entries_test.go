@@ -14,25 +14,32 @@ import (
 
 // entries returns those of the model's trades after a position.
 func (o *model) entries(trades []*client.Trade, after uint64) (entries []watchers.Entry) {
+	firstVoid := make(map[deal.ID]*watchers.Entry)
 	for i, v := range o.verdicts {
 		t := trades[i]
+		e := watchers.Entry{Position: t.Position, TimeMs: uint64(t.Time.UnixMilli()), ID: t.ID, Void: v.Kind == deal.KindVoid, Author: v.Author, Counterparty: v.To}
+		if v.Kind == deal.KindDeal || v.Kind == deal.KindVoid {
+			e.EndedBy = o.ended[v.Deal]
+		}
+		if first := o.accepted[v.Deal]; v.Kind == deal.KindDeal && first != t.Position {
+			e.Repeats = first
+		}
+		if v.Kind == deal.KindVoid && firstVoid[v.Deal] == nil {
+			firstVoid[v.Deal] = &e
+		}
 		if t.Position <= after || v.Author == "" && v.To == "" {
 			continue
 		}
-		e := watchers.Entry{Position: t.Position, TimeMs: uint64(t.Time.UnixMilli()), ID: t.ID, Author: v.Author, Counterparty: v.To}
-		if v.Kind == deal.KindDeal {
-			e.EndedBy = o.ended[v.Deal]
-			if first := o.accepted[v.Deal]; first != t.Position {
-				e.Repeats = first
-			}
-		}
 		entries = append(entries, e)
+		if first := firstVoid[v.Deal]; v.Kind == deal.KindVoid && e.EndedBy == t.Position {
+			entries = append(entries, watchers.Entry{Position: t.Position, Counterparty: first.Counterparty, Amends: first})
+		}
 	}
 	return entries
 }
 
 func sameEntries(got []*watchers.Entry, want []watchers.Entry) bool {
-	return slices.EqualFunc(got, want, func(a *watchers.Entry, b watchers.Entry) bool { return *a == b })
+	return slices.EqualFunc(got, want, func(a *watchers.Entry, b watchers.Entry) bool { return books.Describe(a) == books.Describe(&b) })
 }
 
 // The books keep endings in memory between reads, so this reads after every commit and every return, and as of earlier positions too.
@@ -40,7 +47,7 @@ func TestWatchersGetTheLinksThatTheRulesGiveAsTradesComeAndReturn(t *testing.T) 
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m := markettest.New(t, names...)
 		all, b := medley(m, 150), open(t, newDatabase(t), m)
-		var ended, repeats int
+		var ended, repeats, amended int
 		for step, length := range []int{30, 60, 90, 90, 120, 150, 150} {
 			trades, before := writeOff(all[:length], func(position uint64) bool { return int(position%8) < 3-step/2 }), b.Position()
 			must(t, b.Follow(t.Context(), source{m.Roster, trades}))
@@ -59,11 +66,14 @@ func TestWatchersGetTheLinksThatTheRulesGiveAsTradesComeAndReturn(t *testing.T) 
 				}
 				for _, e := range want {
 					ended, repeats = ended+int(min(e.EndedBy, 1)), repeats+int(min(e.Repeats, 1))
+					if e.Amends != nil {
+						amended++
+					}
 				}
 			}
 		}
-		if ended == 0 || repeats == 0 {
-			t.Errorf("the medley has %d ended deals, and %d repeats", ended, repeats)
+		if ended == 0 || repeats == 0 || amended == 0 {
+			t.Errorf("the medley has %d ended deals, %d repeats and %d amended voids", ended, repeats, amended)
 		}
 	})
 }

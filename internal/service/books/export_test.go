@@ -2,6 +2,7 @@ package books
 
 import (
 	"context"
+	"fmt"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
@@ -28,11 +29,19 @@ func (b *Books) News(ctx context.Context, after, through uint64) (entries []*wat
 	err := b.read(ctx, func(v *view) error {
 		trades, err := v.tradesBetween(after, through)
 		if err == nil {
-			entries, err = b.entries(v, trades, through)
+			entries, err = b.news(v, trades, after)
 		}
 		return err
 	})
 	return entries, err
+}
+
+// Describe returns all that an entry says.
+func Describe(e *watchers.Entry) string {
+	if e.Amends != nil {
+		return fmt.Sprint(e.Position, " tells ", e.Counterparty, " of ", *e.Amends)
+	}
+	return fmt.Sprint(*e)
 }
 
 var Suspects = suspects

@@ -98,7 +98,7 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 			if len(trades) > 0 {
 				next.TimeMs = max(next.TimeMs, uint64(trades[len(trades)-1].timeMs))
 			}
-			if news.Entries, err = b.entries(v, trades, through); err != nil || returned == state.comeback {
+			if news.Entries, err = b.news(v, trades, state.Through); err != nil || returned == state.comeback {
 				return err
 			}
 			next.comeback = returned

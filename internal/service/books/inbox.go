@@ -18,6 +18,9 @@ func (b *Books) Inbox(ctx context.Context, member string, q office.Query, throug
 		entries, err := b.entriesAt(v, positions, through)
 		for _, e := range entries {
 			links := office.Links{Repeats: e.Repeats, EndedBy: e.EndedBy}
+			if e.Void { // an inbox has the ending on the deal, and can be asked for again
+				links = office.Links{}
+			}
 			page = append(page, office.Entry{Position: e.Position, ID: e.ID, Time: time.UnixMilli(int64(e.TimeMs)).UTC(), Links: links})
 		}
 		return err

@@ -125,18 +125,28 @@ func (b *burst) handover(epoch uint64) push.Handover {
 
 func (b *burst) records(entries []*Entry, returned bool) {
 	for i := 0; b.err == nil && i < len(entries); i++ {
-		e := entries[i]
-		r := officeapi.Record{Position: e.Position, ID: e.ID, TimeMs: e.TimeMs, Repeats: e.Repeats, EndedBy: e.EndedBy, Returned: returned}
-		p, err := b.proofOf(e)
-		if err == nil {
-			b.addShared(&p)
-			r.Proof = p.Trade
-		} else if optional := b.unproved || returned; !optional || !errors.Is(err, code.ExpiredCursor) {
-			b.fail(err)
+		if e := entries[i]; e.Amends != nil {
+			b.add(&officeapi.Amended{Record: b.record(e.Amends, true)})
+		} else {
+			r := b.record(e, b.unproved || returned)
+			r.Returned = returned
+			b.add(&r)
 		}
-		b.add(&r)
 		b.flushIfFull()
 	}
+}
+
+// record returns an entry's, and adds the frames that must come before it.
+func (b *burst) record(e *Entry, proofIsOptional bool) officeapi.Record {
+	r := officeapi.Record{Position: e.Position, ID: e.ID, TimeMs: e.TimeMs, Repeats: e.Repeats, EndedBy: e.EndedBy}
+	p, err := b.proofOf(e)
+	if err == nil {
+		b.addShared(&p)
+		r.Proof = p.Trade
+	} else if !proofIsOptional || !errors.Is(err, code.ExpiredCursor) {
+		b.fail(err)
+	}
+	return r
 }
 
 func (b *burst) addShared(p *push.Proof) {

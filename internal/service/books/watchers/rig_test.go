@@ -249,6 +249,8 @@ func (m *member) next() string {
 			return fmt.Sprint("unproved ", f.Position)
 		}
 		return fmt.Sprint("trade ", f.Position)
+	case *officeapi.Amended:
+		return fmt.Sprint("void ", f.Position, " ended by ", f.EndedBy)
 	case *officeapi.Block:
 		return "block " + string(f.Shared)
 	case *officeapi.Batch:

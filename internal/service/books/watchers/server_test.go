@@ -64,6 +64,20 @@ func TestAWatchSendsEachSharedPartOnceAndLeadsThroughEveryEpoch(t *testing.T) {
 	})
 }
 
+func TestAMemberIsToldWhenTheVoidToTheOtherPartyEndsItsDeal(t *testing.T) {
+	everywhere(t, func(t *testing.T, o *office) {
+		o.trade("ann")
+		ann := o.watchFromNow("ann")
+		o.publish(func(news *News) {
+			o.horizon.Through++
+			amended := *o.entries[0]
+			amended.EndedBy = 2
+			news.Entries = []*Entry{{Position: 2, Counterparty: "ann", Amends: &amended}}
+		})
+		ann.expect("committee 1, block 1, batch, void 1 ended by 2")
+	})
+}
+
 func TestAnOfficeThatIsBehindSendsNothingOldAndNothingEarly(t *testing.T) {
 	everywhere(t, func(t *testing.T, o *office) {
 		ann := o.watch("ann", officeapi.Watch{After: 1, Epoch: 1, Through: 3})

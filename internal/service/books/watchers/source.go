@@ -42,7 +42,12 @@ type Entry struct {
 	Position, TimeMs     uint64
 	ID                   share.ID
 	Repeats, EndedBy     uint64
+	Void                 bool
 	Author, Counterparty string // either may be empty
+
+	// Amends, unless nil, is the counterparty's earlier void, whose deal the trade at Position has ended. That trade is not
+	// the counterparty's, so this entry has nothing else, and follows that trade's own.
+	Amends *Entry
 }
 
 // News is what has happened since the news before it. There is some every second, even if nothing has.
