@@ -3,6 +3,8 @@ package status
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"tidewater.example/sealed/internal/base/quorum"
@@ -16,8 +18,8 @@ type SiteReport struct {
 	setup.Spread
 	Seats int `json:"seats"` // that it holds in the sitting committee
 
-	// StopsSavingNow says that no gateway elsewhere reaches a quorum of dealers elsewhere, counting only
-	// those that work. It is nil unless trades are being saved, since there is then nothing to stop.
+	// StopsSavingNow says that no gateway elsewhere reaches a quorum of dealers elsewhere, or that too few of those reach
+	// each other, counting only those that work. It is nil unless trades are being saved, since there is then nothing to stop.
 	StopsSavingNow *bool `json:"stops_saving_now,omitempty"`
 }
 
@@ -43,13 +45,10 @@ func (r *LedgerReport) judgeSites(registry *genesis.Registry, sitting *committee
 	for _, spread := range setup.Spreads(registry) {
 		site := SiteReport{Spread: spread, Seats: held[spread.Site].Len()}
 		if r.Problem == "" {
-			var elsewhere []workingGateway
-			for _, g := range gateways {
-				if g.site != spread.Site {
-					elsewhere = append(elsewhere, workingGateway{g.site, g.reaches &^ held[spread.Site]})
-				}
-			}
-			site.StopsSavingNow = new(dealers.mostReached(elsewhere) < sitting.Size().Quorum())
+			left, needed := maps.Clone(dealers), sitting.Size().Quorum()
+			maps.DeleteFunc(left, func(seat int, _ quorum.Seats) bool { return held[spread.Site].Has(seat) })
+			elsewhere := slices.DeleteFunc(slices.Clone(gateways), func(g workingGateway) bool { return g.site == spread.Site })
+			site.StopsSavingNow = new(left.saving(elsewhere, needed) < needed)
 		}
 		r.Sites = append(r.Sites, site)
 	}

@@ -67,3 +67,18 @@ func TestWhichSitesLossWouldStopSaving(t *testing.T) {
 		}
 	}
 }
+
+// Four dealers are at a site each. The last has links only to the first, so it needs that one to pass on its votes.
+func TestTheLossOfASiteThatCarriesAnotherDealersVotesWouldStopSaving(t *testing.T) {
+	registry, sitting := new(genesis.Registry), new(committee.Committee)
+	for i, site := range []string{"a", "b", "c", "d"} {
+		node := committee.Node{Key: sign.PublicKey{byte(i + 1)}}
+		registry.Sites = registry.Sites.With(genesis.Siting{Key: node.Key, Site: site})
+		registry.Pools, sitting.Seats = append(registry.Pools, []committee.Node{node}), append(sitting.Seats, committee.Seat{Node: node})
+	}
+	r := new(LedgerReport)
+	r.judgeSites(registry, sitting, workingDealers{0: 0b1111, 1: 0b0111, 2: 0b0111, 3: 0b1001}, []workingGateway{{"a", 0b1111}, {"b", 0b1111}})
+	if withoutA, withoutD := *r.Sites[0].StopsSavingNow, *r.Sites[3].StopsSavingNow; !withoutA || withoutD {
+		t.Errorf("saving stops without a: %v; without d: %v", withoutA, withoutD)
+	}
+}

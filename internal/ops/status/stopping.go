@@ -84,7 +84,7 @@ func (r *LedgerReport) strengthWithout(names []string) (s strength) {
 	return s
 }
 
-// savingWithout counts the working dealers that one gateway reaches, or those that reach a quorum of each other if they are fewer.
+// savingWithout counts the dealers on which saving would rest without some processes.
 func (r *LedgerReport) savingWithout(names []string, seats quorum.Size) int {
 	dealers := make(workingDealers)
 	var gateways []workingGateway
@@ -97,7 +97,7 @@ func (r *LedgerReport) savingWithout(names []string, seats quorum.Size) int {
 			dealers[*p.Seat] = p.reaches
 		}
 	}
-	return min(dealers.mostReached(gateways), dealers.connected(seats.Quorum()))
+	return dealers.saving(gateways, seats.Quorum())
 }
 
 func (p Line) isAmong(names []string) bool {
