@@ -3,7 +3,6 @@ package client_test
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"math"
 	"net"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
@@ -22,8 +22,13 @@ import (
 
 type frames = []officeapi.Message
 
-// scriptedOffice answers each watch with some frames. It then falls silent, unless the last is a refusal.
+// scriptedOffice answers each watch with some frames. It then falls silent.
 func (g *grid) scriptedOffice(priority int, script func(*officeapi.Watch) frames) office.Contact {
+	return g.pacedOffice(priority, script, nil)
+}
+
+// pacedOffice is scriptedOffice, but goes on to send what it is given later.
+func (g *grid) pacedOffice(priority int, script func(*officeapi.Watch) frames, later <-chan frames) office.Contact {
 	settings := pin.Server(readtest.Settlement.Signer())
 	settings.NextProtos = []string{officeapi.WatchProtocol}
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", settings)
@@ -35,12 +40,18 @@ func (g *grid) scriptedOffice(priority int, script func(*officeapi.Watch) frames
 		if err != nil {
 			return
 		}
-		var out []byte
-		for _, frame := range script(request.(*officeapi.Watch)) {
-			out = officeapi.AppendFrame(out, frame)
+		for next := script(request.(*officeapi.Watch)); ; {
+			var out []byte
+			for _, frame := range next {
+				out = officeapi.AppendFrame(out, frame)
+			}
+			conn.Write(out)
+			select {
+			case next = <-later:
+			case <-g.t.Context().Done():
+				return
+			}
 		}
-		conn.Write(out)
-		io.Copy(io.Discard, conn)
 	}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -190,5 +201,22 @@ func TestAWatchTakesNoTimeFromTheFutureNorACursorPastTheEnd(t *testing.T) {
 	}
 	if h := hearUntil(t, o.Watch(office.Cursor{Position: 1}), current); !errors.Is(h.err, client.ErrMalformed) {
 		t.Errorf("a cursor past the end gives %v", h.err)
+	}
+}
+
+func TestAWatchLeavesAnOfficeWhoseKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	later := make(chan frames)
+	m := g.member(2)
+	f := follow(t, office.New(m, g.pacedOffice(0, func(*officeapi.Watch) frames { return frames{&officeapi.Pong{Position: 1}} }, later)).Watch(office.Cursor{}))
+	f.through(1)
+	g.replaceKeys(deal.Office, 77)
+	_, _, err := m.RosterInForce(within(t, ample)) // as a save would
+	g.must(err)
+	later <- frames{&officeapi.Pong{Position: 1, TimeMs: uint64(time.Now().UnixMilli())}}
+	if news, err, _ := f.next(); err != nil || !errors.Is(news.Outage, client.ErrUnauthenticated) || !news.Time.IsZero() {
+		t.Errorf("the thief's pong gives %+v and %v", news, err)
 	}
 }

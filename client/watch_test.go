@@ -12,8 +12,12 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/office"
@@ -42,6 +46,9 @@ func (f follower) through(position uint64) (h hearing) {
 			f.t.Fatalf("after %v the watch ends with %v", h.positions(), err)
 		}
 		h.items, h.last = append(h.items, news.Items...), news
+		if news.Outage != nil {
+			f.t.Log(news.Outage)
+		}
 	}
 	return h
 }
@@ -187,4 +194,65 @@ func TestAWatchGivesATradeThatHasReturnedBehindItsCursor(t *testing.T) {
 	if h.err != nil || !h.items[0].Returned || string(h.items[0].Data) != string(drafts[0].Body) {
 		t.Errorf("the watch gives %v and %v", h.items, h.err)
 	}
+}
+
+func TestACursorIsGoodForOneMemberOfOneLedger(t *testing.T) {
+	t.Parallel()
+	g, other := newMarket(t), siteOn(t, readtest.New(t, 7))
+	contact, _ := g.runOffice()
+	cursor := hearUntil(t, office.New(g.member(1), contact).Watch(office.Cursor{}), current).last.Cursor
+	for name, m := range map[string]*client.Member{"member": g.member(2), "ledger": gridOn(t, other).member(1)} {
+		if h := hearUntil(t, office.New(m, contact).Watch(cursor), func(hearing) bool { return true }); !errors.Is(h.err, client.ErrBadConfig) {
+			t.Errorf("the cursor of another %s gives %v", name, h.err)
+		}
+	}
+	g.replaceKeys("ann", newAnn)
+	if h := hearUntil(t, office.New(g.member(newAnn), contact).Watch(cursor), current); h.err != nil {
+		t.Errorf("with the member's new key it gives %v", h.err)
+	}
+}
+
+func TestAWatchGoesPastItsOwnOldTradeThatIsLost(t *testing.T) {
+	t.Parallel()
+	g := marketOn(newEarlierGrid(t))
+	g.Trade(1, 100)
+	g.rise()
+	g.Trade(1, 100)
+	contact, _ := g.runOffice()
+	follow(t, office.New(g.member(2), contact).Watch(office.Cursor{})).through(2) // so the office has read both
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	hiding := vice{relays: func(q *read.Query) quorum.Seats {
+		if q.Secret == read.Confirmation {
+			return g.Size.All()
+		}
+		return 1
+	}}
+	g.bad.set(hiding)
+	g.good.set(hiding)
+	items := follow(t, office.New(g.member(1), contact).Watch(office.Cursor{})).through(2).items
+	if len(items) < 2 || items[0].Kind != energy.KindWrittenOff || len(items[len(items)-1].Data) != 100 {
+		t.Errorf("the watch gives %v", items)
+	}
+}
+
+func TestAWatchLearnsThatAVoidIsWhole(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 972, `is never told`, func(t *testing.T) {
+		g := newMarket(t)
+		void, err := deal.VoidBody(&g.accept(g.propose()).Terms, "stolen key")
+		g.must(err)
+		contact, _ := g.runOffice()
+		f := follow(t, office.New(g.member(2), contact).Watch(office.Cursor{}))
+		var items []*office.Item
+		for i, party := range []client.Address{counterparty, addressOf(1)} {
+			items = append(items, f.through(uint64(i+1)).items...)
+			_, err = g.member(settlementSeed).Submit(within(t, ample), party, void)
+			g.must(err)
+		}
+		g.Trade(1, 100)
+		items = append(items, f.through(4).items...)
+		if !slices.ContainsFunc(items, func(item *office.Item) bool { return item.EndedBy == 3 }) {
+			t.Error("the first party is never told that the deal has ended")
+		}
+	})
 }

@@ -70,8 +70,9 @@ Members do not move back to an office that has returned. That would take a probe
 
 | | Polling | A watch |
 |---|---|---|
-| Calls to gateways for a deal, with 4 dealers | 6.9, with 64 dealers on another machine | 1.004 among 400 real clients at 200 a second. In four runs at one site that were short of CPU, 1.02 to 1.11 |
+| Calls to gateways for a deal, with 4 dealers | 6.9, with 64 dealers on another machine | 1.004 among 400 real clients at 200 a second, and 1.004 and 1.006 among 2,000 at 100 a second, with all files in memory. In five runs that were short of CPU or shared a busy disk, 1.02 to 1.23 |
 | From due until heard, worst p99, in that first run | 1.44 to 1.51 s, likewise | 255 ms, of which the receipt took 205 |
+| From the block's time until heard, p99, in the two runs in memory | | 81 and 128 ms. On the busy disk, 0.5 to 1.6 s |
 | One member catches up on 28,003 deals of 2 KB, by the command | 730 a second | 4,600, 5,400 and 6,000 a second |
 | The same, through the agent and a caller in Python | | 5,700 to 6,100 a second in four runs, at 261 to 285 µs each and 50 MB |
 | An idle member, a day | 343 MB | About 2.6 MB |
@@ -81,6 +82,11 @@ The idle figure is scaled from three minutes of a real `inbox --follow`, with 52
 The largest part, 1.2 MB, is TCP's probes on the connection to the gateway that proved the tip, if that stays open all day.
 
 The first run with a site cut off reported 402 missed trades. The fault was the lab's: its limit on opening a watch was applied to later news too, so a watcher that was catching up dropped what it had been given.
+
+## What an independent tester broke
+
+A tester, a model that had not written the code, found five faults on real processes and by reading. A cursor passed trades that nobody got ([970](bugs/970-a-cursor-passed-discarded-output.md)), or was another's ([971](bugs/971-the-cursor-of-another.md)).
+A voided deal stayed live in the agent ([972](bugs/972-a-watch-sees-half-a-void.md)). A thief of the office's key kept its watches ([973](bugs/973-a-watch-outlived-the-offices-key.md)), and one lost trade stopped a member for good ([974](bugs/974-a-lost-trade-stopped-a-watch.md)).
 
 ## What was left
 

@@ -54,7 +54,8 @@ type Item struct {
 	deal.Record
 	Links
 
-	// Returned is set by a watch for a trade that was written off when the cursor passed it, and has been recovered. It comes out of order.
+	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
+	// The office that passed it may have lacked it, or else this is a repeat.
 	Returned bool `json:"returned,omitzero"`
 }
 

@@ -118,9 +118,14 @@ func (r *rosterFetcher) named(ctx context.Context, number uint64) {
 	})
 }
 
-func (r *rosterFetcher) has(number uint64) bool {
-	held := r.member.Ledger().Roster()
-	return number == 0 || held != nil && held.Number >= number
+func (r *rosterFetcher) has(number uint64) bool { return rosterNumber(r.member) >= number }
+
+// rosterNumber returns that of the roster at hand, or zero if there is none.
+func rosterNumber(m *client.Member) uint64 {
+	if held := m.Ledger().Roster(); held != nil {
+		return held.Number
+	}
+	return 0
 }
 
 func (r *rosterFetcher) wait() { r.fetching.Wait() }

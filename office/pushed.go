@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/protocol/push"
 )
 
@@ -101,23 +102,36 @@ func (s *session) judge(ctx context.Context, trades []*client.Trade) ([]deal.Ver
 }
 
 // unopened accounts for a proven trade that none of the member's keys opens. It may be for a key that the member has lost.
-// Or the member's key has signed it, either before version 4 or in a thief's hands, and the office's disclosure shows that.
+// Or the member's key has signed it, either before version 4 or in a thief's hands, and the office's disclosure shows that,
+// unless the trade has been lost since.
 func (s *session) unopened(ctx context.Context, placed *client.Trade) (*client.Trade, deal.Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxSilence)
 	defer cancel()
 	c := s.watch.client.at(s.office)
 	saved, _, err := c.authored(ctx, placed.Entry)
-	switch {
+	var verdict deal.Verdict
+	switch refusal := client.CodeOf(err); {
 	case err == nil:
 		return c.judged(ctx, saved)
-	case client.CodeOf(err) != client.ErrNotAuthorized:
-		return nil, deal.Verdict{}, err
+	case refusal == client.ErrWrittenOff:
+		verdict.Kind = energy.KindWrittenOff
+		return placed, verdict, c.checkWrittenOff(ctx, placed.Position)
+	case refusal != client.ErrNotAuthorized:
+		return nil, verdict, err
 	case !c.hasLostKeys():
-		return nil, deal.Verdict{}, errNotOwn(Entry{Position: placed.Position, ID: placed.ID}, err)
+		return nil, verdict, errNotOwn(Entry{Position: placed.Position, ID: placed.ID}, err)
 	}
-	var verdict deal.Verdict
 	verdict.Kind = KindUnreadable
 	return placed, verdict, nil
+}
+
+// checkWrittenOff holds an office's word against the ledger's whole list of write-offs, so that a gateway is told no position.
+func (c *Client) checkWrittenOff(ctx context.Context, position uint64) error {
+	spans, err := c.member.WrittenOff(ctx)
+	if err == nil && !slices.ContainsFunc(spans, func(s client.Span) bool { return s.First <= position && position <= s.Last }) {
+		return ErrBadInbox.Errorf("the office calls the trade at position %d written off, and the ledger does not", position)
+	}
+	return err
 }
 
 // rebuild is open for records whose proofs the office no longer has.

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/protocol/push"
@@ -21,6 +22,8 @@ const (
 	maxSilence = officeapi.PingEvery + officeapi.PongTimeout
 	// maxStale is how long an office may have been unsure of holding the whole ledger. With the time between pings, it is well under the 75 s of a failover.
 	maxStale = 12 * time.Second
+	// keyLife is the longest that a watch goes by one proof of the office's key.
+	keyLife = time.Hour
 	// maxUnverified bounds the frames that wait to be verified, and so the items of one News.
 	maxUnverified = 256
 )
@@ -34,6 +37,10 @@ type session struct {
 	office     Contact
 	lastResort bool // all the other offices have just failed
 	parting
+
+	keys      client.Address // of the office's member, as last proven
+	keysDue   time.Time      // when to prove them again
+	keysUnder uint64         // the number of the roster that the member had then
 
 	through      uint64    // the ledger's last position when the session began
 	leaveFrom    time.Time // before which a stale office is borne with
@@ -93,14 +100,14 @@ func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, code.Unavailable.Errorf("the office does not answer: %s", code.Sanitize(err.Error()))
 	}
-	owner, end, err := s.locate(ctx)
+	end, err := s.locate(ctx)
 	if err != nil {
 		raw.Close()
 		return nil, err
 	}
 	s.through = end - 1
 
-	settings := c.settings(owner)
+	settings := c.settings(s.keys)
 	settings.NextProtos = []string{officeapi.WatchProtocol}
 	opened := func(context.Context, string) (net.Conn, error) { return raw, nil }
 	conn, err := pin.Dialer(opened).Dial(ctx, s.office.Address, settings)
@@ -123,15 +130,38 @@ func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
 	return conn, nil
 }
 
-// locate returns the keys of the office's member, and the position after the ledger's last trade.
-func (s *session) locate(ctx context.Context) (client.Address, uint64, error) {
+// locate proves the tip. It sets the office's keys, and returns the position after the ledger's last trade.
+func (s *session) locate(ctx context.Context) (end uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, officeapi.PongTimeout)
 	defer cancel()
-	owner, end, err := s.watch.client.member.ResolveAtEnd(ctx, s.office.Member)
+	m := s.watch.client.member
+	s.keys, end, err = m.ResolveAtEnd(ctx, s.office.Member)
 	if err != nil {
-		return owner, 0, err
+		return 0, err
 	}
-	return owner, end, s.watch.progress.holdAgainst(end)
+	s.keysDue, s.keysUnder = time.Now().Add(keyLife-random.Duration(keyLife/2)), rosterNumber(m)
+	if err := s.watch.progress.claim(m); err != nil {
+		return 0, err
+	}
+	return end, s.watch.progress.holdAgainst(end)
+}
+
+// checkKeys ends the session if the office's key has been replaced, as a stolen one is. Its thief would never say so in a
+// pong. So the member proves the tip again once it has a roster that retires that key, and in any case within keyLife.
+func (s *session) checkKeys(ctx context.Context) error {
+	m, before := s.watch.client.member, s.keys
+	card, _ := m.Ledger().Roster().ByKey(before.Sign)
+	suspect := card.Retired() && rosterNumber(m) != s.keysUnder
+	if !suspect && time.Now().Before(s.keysDue) {
+		return nil
+	}
+	if _, err := s.locate(ctx); err != nil {
+		return err
+	}
+	if s.keys != before {
+		return code.Unauthenticated.Errorf("the key of %s has been replaced since the watch connected", s.office.Member)
+	}
+	return nil
 }
 
 func send(conn net.Conn, m officeapi.Message) error {
@@ -163,6 +193,9 @@ func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message
 
 // take verifies a burst of frames, and gives one News for all that was sound before any error.
 func (s *session) take(ctx context.Context, burst []officeapi.Message, yield func(*News) bool) (err error) {
+	if err := s.checkKeys(ctx); err != nil {
+		return err
+	}
 	var pong *officeapi.Pong
 	for i := 0; i < len(burst) && err == nil; i++ {
 		err = s.takeFrame(ctx, burst[i])

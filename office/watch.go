@@ -61,7 +61,7 @@ type Watch struct {
 func (c *Client) Watch(after Cursor) *Watch {
 	return &Watch{
 		client: c, deadlines: deadlines{changed: make(chan struct{}, 1)}, rosters: rosterFetcher{member: c.member},
-		progress: progress{reader: c.member.NewPushReader(after.Position, after.trusted), position: after.Position, proven: after.Position},
+		progress: progress{reader: c.member.NewPushReader(after.Position, after.trusted), owner: after.owner, position: after.Position, proven: after.Position},
 	}
 }
 
@@ -70,12 +70,16 @@ func (w *Watch) Expect(deadline time.Time) { w.deadlines.add(deadline) }
 
 // Follow yields news until the caller stops, or an error ends it. That is the context's, or one that every
 // office gives and that would not pass: ErrExpiredCursor, ErrBadInbox, client.ErrUnknownMember for a key that is not
-// in force, or client.ErrBadConfig. Any other is an Outage. A later call goes on from the last News. One may run at a time.
+// in force, or client.ErrBadConfig, as for the cursor of another member. Any other is an Outage. A later call goes on from the last News. One may run at a time.
 func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
 	return func(yield func(*News, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer w.rosters.wait()
 		defer cancel()
+		if err := w.progress.claim(w.client.member); err != nil {
+			yield(nil, err)
+			return
+		}
 		offices := newFailover(len(w.client.contacts))
 		for {
 			s := &session{watch: w, office: w.client.contacts[offices.office()], lastResort: offices.untried == 0}
@@ -112,6 +116,7 @@ func retryAfter(err error) time.Duration {
 // A progress is how far a watch has come, at whichever offices.
 type progress struct {
 	reader   *client.PushReader
+	owner    owner           // zero until it is known
 	position uint64          // by an office's word
 	proven   uint64          // the position of the last trade that was given, or else the one that the caller gave
 	time     time.Time       // see News.Time
@@ -119,7 +124,7 @@ type progress struct {
 }
 
 func (p *progress) news(office Contact) *News {
-	return &News{Cursor: Cursor{p.position, p.reader.Trusted()}, Time: p.time, Office: office}
+	return &News{Cursor: Cursor{p.position, p.owner, p.reader.Trusted()}, Time: p.time, Office: office}
 }
 
 func (p *progress) outage(office Contact, why error) *News {
@@ -136,6 +141,19 @@ func (p *progress) reach(position uint64, t time.Time) {
 	}
 }
 
+// claim refuses the cursor of another member or ledger, once the roster at hand has the member's name.
+func (p *progress) claim(m *client.Member) error {
+	own := ownerOf(m)
+	if own == (owner{}) {
+		return nil
+	}
+	if p.owner != own && p.owner != (owner{}) {
+		return client.ErrBadConfig.Errorf("the cursor is of another member or ledger, so trades would be skipped; give this member's own, or start with none")
+	}
+	p.owner = own
+	return nil
+}
+
 // holdAgainst takes back an office's word that has put the cursor past the ledger's proven end. It would make the other offices skip trades.
 func (p *progress) holdAgainst(end uint64) error {
 	if p.proven >= end {
@@ -147,7 +165,7 @@ func (p *progress) holdAgainst(end uint64) error {
 	return nil
 }
 
-// admit reports whether a verified item is to be given, and notes it. Nothing is given twice by one watch.
+// admit reports whether a verified item is to be given, and notes it. One watch gives a trade as Returned at most once.
 func (p *progress) admit(item *Item) bool {
 	given := p.returned[item.Position]
 	if !item.Returned {

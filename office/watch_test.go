@@ -50,14 +50,14 @@ func TestMembersSpreadEvenlyOverTheOfficesOfOnePriority(t *testing.T) {
 }
 
 func TestACursorsText(t *testing.T) {
-	for _, want := range []Cursor{{}, {Position: 7}, {7, committee.Summary{Epoch: 3, First: 9}}} {
+	for _, want := range []Cursor{{}, {Position: 7}, {Position: 7, owner: owner{1}}, {7, owner{1}, committee.Summary{Epoch: 3, First: 9}}} {
 		text, _ := want.MarshalText()
 		var got Cursor
 		if err := got.UnmarshalText(append(text, '\n')); err != nil || got != want {
 			t.Errorf("%s comes back as %v, %v", text, got, err)
 		}
 	}
-	for _, text := range []string{"", "-1", "7.", "7.00", "x"} {
+	for _, text := range []string{"", "-1", "7.", "7.00", "7.0000000000000000.00", "x"} {
 		if err := new(Cursor).UnmarshalText([]byte(text)); !errors.Is(err, client.ErrMalformed) {
 			t.Errorf("%q gives %v", text, err)
 		}

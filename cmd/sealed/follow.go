@@ -77,7 +77,7 @@ func (c *inboxCommand) inPeriod(news *office.News) (items []*office.Item, reache
 		case c.Until.IsZero() || item.Time.Before(c.Until):
 			items = append(items, item)
 		case item.Position <= reached.Position:
-			reached = office.Cursor{Position: item.Position - 1}
+			reached = reached.Before(item.Position)
 		}
 	}
 	return items, reached
@@ -85,6 +85,9 @@ func (c *inboxCommand) inPeriod(news *office.News) (items []*office.Item, reache
 
 // firstCursor returns that of the file, unless --after or --since lies further on.
 func (c *inboxCommand) firstCursor(ctx context.Context, member *client.Member) (cursor office.Cursor, _ error) {
+	if c.Cursor != "" && outputIsDiscarded() {
+		return cursor, code.BadConfig.Errorf("--cursor: standard output is closed or discarded, so the cursor would pass trades that nobody has got; send it to a file or a pipe")
+	}
 	if c.Cursor != "" {
 		text, err := os.ReadFile(c.Cursor)
 		if err == nil {
@@ -101,6 +104,13 @@ func (c *inboxCommand) firstCursor(ctx context.Context, member *client.Member) (
 		return cursor, err
 	}
 	return cursor, nil
+}
+
+// outputIsDiscarded reports whether standard output is the null device, which Go also opens in place of one that is closed.
+func outputIsDiscarded() bool {
+	out, err := os.Stdout.Stat()
+	null, _ := os.Stat(os.DevNull)
+	return err == nil && os.SameFile(out, null)
 }
 
 // An outageReporter says on standard error when an outage begins and ends, and now and then that it lasts.

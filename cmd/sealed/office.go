@@ -122,7 +122,7 @@ func describe(item *office.Item) string {
 		text += fmt.Sprintf(" (%q)", item.Deal.Reason)
 	}
 	if item.Returned {
-		text += " (was written off, and has been recovered)"
+		text += " (out of order, since the ledger wrote it off; it may be a repeat)"
 	}
 	return text
 }

@@ -50,6 +50,8 @@ func (f *feed) take(news *office.News) {
 		}
 		if item.Deal != nil && item.Deal.Ends {
 			f.end(item)
+		} else if item.Kind == deal.KindVoid {
+			f.forget(item.Deal.ID)
 		}
 		i := f.indexAfter(item.Position)
 		if held := i > 0 && f.items[i-1].Position == item.Position; item.Position > f.base && !held {
@@ -75,14 +77,31 @@ func (f *feed) end(ending *office.Item) {
 	}
 }
 
+// forget drops the items up to a deal that is being voided. Only the office knows when the other party has been
+// told too, which ends the deal, so a caller that has yet to pass it gets a new watch, with the office's present word.
+func (f *feed) forget(voided deal.ID) {
+	for i, item := range slices.Backward(f.items) {
+		if item.Kind == deal.KindDeal && item.Deal.ID == voided && item.EndedBy == 0 && item.Position <= f.latest.Cursor.Position {
+			for range i + 1 {
+				f.dropFirst()
+			}
+			return
+		}
+	}
+}
+
+func (f *feed) dropFirst() {
+	f.base, f.bytes = f.items[0].Position, f.bytes-len(f.items[0].Data)
+	f.items[0] = nil
+	f.items = f.items[1:]
+}
+
 func (f *feed) full() bool { return len(f.items) >= maxFeedItems || f.bytes >= maxFeedBytes }
 
 // trim makes room by dropping what has been acknowledged.
 func (f *feed) trim() {
 	for f.full() && f.items[0].Position <= f.acknowledged {
-		f.base, f.bytes = f.items[0].Position, f.bytes-len(f.items[0].Data)
-		f.items[0] = nil
-		f.items = f.items[1:]
+		f.dropFirst()
 	}
 }
 
@@ -108,6 +127,11 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 		}
 	}
 	slices.Sort(p.Returned)
+	for _, item := range p.Items {
+		if item.Kind == deal.KindVoid {
+			f.forget(item.Deal.ID) // it may have come with the deal, and that is now as old as this page
+		}
+	}
 	f.trim()
 	return p, news
 }

@@ -76,3 +76,19 @@ func TestACallerIsToldOfAReturnedTradeUntilItGoesOn(t *testing.T) {
 		t.Errorf("a caller that has gone on is told of %v", p.Returned)
 	}
 }
+
+func TestAFeedForgetsADealThatIsBeingVoided(t *testing.T) {
+	later := newFeed(office.Cursor{})
+	later.take(newsAt(2, pushed(1, deal.KindDeal, 1), pushed(2, deal.KindDeal, 2)))
+	later.take(newsAt(3, pushed(3, deal.KindVoid, 1)))
+	together := newFeed(office.Cursor{})
+	together.take(newsAt(3, pushed(1, deal.KindDeal, 1), pushed(3, deal.KindVoid, 1)))
+	if p, _ := together.page(0, 9, time.Time{}); len(p.Items) != 2 {
+		t.Errorf("a new watch gives %v", p.Items)
+	}
+	for _, f := range []*feed{later, together} {
+		if f.covers(0) || !f.covers(1) {
+			t.Errorf("the feed serves callers from position %d", f.base)
+		}
+	}
+}

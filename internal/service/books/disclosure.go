@@ -30,6 +30,9 @@ func (s *server) disclose(ctx context.Context, caller client.Card, r *officeapi.
 		return nil, errNotTheAuthor
 	}
 	disclosure, err := s.member.Prove(ctx, client.ID(stored[0].id))
+	if code.Of(err) == code.WrittenOff {
+		return nil, code.WrittenOff.Errorf("trade %d is written off", r.Through)
+	}
 	if err != nil {
 		return nil, code.Unavailable.Errorf("the office cannot rebuild trade %d (%s)", r.Through, code.Of(err))
 	}
