@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/random"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/officeapi"
 )
 
@@ -108,12 +107,12 @@ func (r *rosterFetcher) named(ctx context.Context, number uint64) {
 	r.fetching.Go(func() {
 		defer r.busy.Unlock()
 		// Every member is told at the same moment.
-		if !follow.Sleep(ctx, random.Duration(spreadOf(r.member.Ledger().Roster().Members()))) || r.has(number) {
+		if !sleep(ctx, random.Duration(spreadOf(r.member.Ledger().Roster().Members()))) || r.has(number) {
 			return
 		}
 		r.member.WithTimeout(maxSilence).RosterInForce(ctx) // if that fails, a later pong has it tried again
 		if !r.has(number) {
-			follow.Sleep(ctx, officeapi.PingEvery)
+			sleep(ctx, officeapi.PingEvery)
 		}
 	})
 }

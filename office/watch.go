@@ -10,7 +10,6 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
-	"tidewater.example/sealed/internal/net/follow"
 )
 
 // ErrExpiredCursor says that no office still has the proof of a trade after a watch's cursor. See Watch.ReadExpired.
@@ -98,7 +97,7 @@ func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
 			if !yield(w.progress.outage(s.office, s.err), nil) {
 				return
 			}
-			if !follow.Sleep(ctx, max(random.Duration(within+1), min(retryAfter(s.err), maxSpread))) {
+			if !sleep(ctx, max(random.Duration(within+1), min(retryAfter(s.err), maxSpread))) {
 				break
 			}
 		}
@@ -177,4 +176,13 @@ func (p *progress) admit(item *Item) bool {
 		p.returned[item.Position] = true
 	}
 	return !given
+}
+
+// sleep waits for d, and reports whether the context is still live then.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
