@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -79,6 +80,10 @@ type PushReader struct {
 	member  *Member
 	trusted committee.Summary // the latest to which the chain has led, or zero
 
+	confirmed map[digest.Hash]bool // the committees that dealers have confirmed
+	fruitless int                  // how many of the latest of those have yet to bring a trade of the member's
+	owesTrade bool                 // the last committee is among them
+
 	// These are for the committee that the office sent last, and are nil until then.
 	verifier *push.Verifier
 	opener   *share.Opener
@@ -92,7 +97,7 @@ func (m *Member) NewPushReader(after uint64, trusted committee.Summary) *PushRea
 	if trusted.Epoch == 0 && latest != nil && latest.Last().Header.End()-1 <= after {
 		trusted = latest.Last().Next
 	}
-	return &PushReader{member: m, trusted: trusted}
+	return &PushReader{member: m, trusted: trusted, confirmed: make(map[digest.Hash]bool)}
 }
 
 // Trusted returns the summary of the latest committee that the reader has checked. It is zero if there is none.
@@ -111,7 +116,7 @@ func (r *PushReader) Step(data []byte) error {
 	if step.Next.Epoch == pin.Epoch && step.Next != pin {
 		return code.BadInbox.Errorf("the office names another committee of epoch %d than the ledger does", pin.Epoch)
 	}
-	if step.Next != pin {
+	if step.Next != pin || pin.Epoch <= from.Epoch {
 		if _, err := v.CheckSteps(from, ledger.Steps{step}); err != nil {
 			return fmt.Errorf("%w; if every office fails so, the cursor is damaged, so start from its bare position", blameOffice(err))
 		}
@@ -137,11 +142,9 @@ func (r *PushReader) Committee(ctx context.Context, data []byte) error {
 	if err != nil {
 		return blameOffice(err)
 	}
+	r.owesTrade = false
 	if !r.vouchesFor(c) {
-		_, err = anyGateway(ctx, r.member, policy{duty: reading}, func(ctx context.Context, g *gateway) (struct{}, error) {
-			return struct{}{}, r.member.confirm(ctx, g, &c.Proof.Last().Header, math.MaxUint64)
-		})
-		if err != nil {
+		if err := r.confirm(ctx, &c.Proof.Last().Header); err != nil {
 			return err
 		}
 	}
@@ -155,6 +158,28 @@ func (r *PushReader) Committee(ctx context.Context, data []byte) error {
 	r.scope = l.verifier.Scope(c.Epoch)
 	r.verifier = push.NewVerifier(r.scope, func(s *ledger.SealedHeader) error { return l.checkSeal(c, s) })
 	return nil
+}
+
+// maxFruitless bounds the confirmations that bring no trade, or an office could have all its watchers flood the gateways.
+const maxFruitless = 3
+
+// confirm has the sitting dealers confirm the block that named a committee, unless they have done so before.
+func (r *PushReader) confirm(ctx context.Context, naming *ledger.Header) error {
+	if r.confirmed[naming.Next] {
+		return nil
+	}
+	if r.fruitless == maxFruitless {
+		r.fruitless = 0 // the caller backs off before it connects again
+		return code.Unavailable.Errorf("the office keeps sending old committees that bring the member no trade")
+	}
+	_, err := anyGateway(ctx, r.member, policy{duty: reading}, func(ctx context.Context, g *gateway) (struct{}, error) {
+		return struct{}{}, r.member.confirm(ctx, g, naming, math.MaxUint64)
+	})
+	if err == nil {
+		r.confirmed[naming.Next], r.owesTrade = true, true
+		r.fruitless++
+	}
+	return err
 }
 
 // learnPushed checks a committee's proof. The Ledger keeps the committee if its own rules allow that, which
@@ -246,6 +271,9 @@ func (r *PushReader) Open(proofs []*push.Proof) (trades []*Trade, err error) {
 		t := newTrade(&read.Result{Position: p.Position, Commitment: p.Commitment, Trade: p.Trade}, p.Header)
 		t.Malformed = false
 		trades = append(trades, t)
+		if r.owesTrade && p.Trade != nil {
+			r.fruitless, r.owesTrade = r.fruitless-1, false
+		}
 	}
 	return trades, err
 }

@@ -183,3 +183,21 @@ func BenchmarkOpeningPushes(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOfficeCannotHaveAPushReaderFloodTheGateways(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	for range 14 {
+		g.Handover()
+	}
+	m, calls := g.counted(readtest.Counterparty)
+	r := g.pushReader(m, 12)
+	g.must(r.Committee(within(t, ample), g.handoverTo(10).Committee), r.Committee(within(t, ample), g.handoverTo(8).Committee))
+	before := calls.Load()
+	for _, epoch := range []uint64{10, 8, 10, 8} {
+		g.must(r.Committee(within(t, ample), g.handoverTo(epoch).Committee))
+	}
+	if err := r.Committee(within(t, ample), g.handoverTo(6).Committee); !errors.Is(err, client.ErrUnavailable) || calls.Load() != before {
+		t.Errorf("a fourth old committee with no trade gives %v, after %d more calls", err, calls.Load()-before)
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/quorum"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
@@ -237,22 +236,20 @@ func TestAWatchGoesPastItsOwnOldTradeThatIsLost(t *testing.T) {
 
 func TestAWatchLearnsThatAVoidIsWhole(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 972, `is never told`, func(t *testing.T) {
-		g := newMarket(t)
-		void, err := deal.VoidBody(&g.accept(g.propose()).Terms, "stolen key")
+	g := newMarket(t)
+	void, err := deal.VoidBody(&g.accept(g.propose()).Terms, "stolen key")
+	g.must(err)
+	contact, _ := g.runOffice()
+	f := follow(t, office.New(g.member(2), contact).Watch(office.Cursor{}))
+	var items []*office.Item
+	for i, party := range []client.Address{counterparty, addressOf(1)} {
+		items = append(items, f.through(uint64(i+1)).items...)
+		_, err = g.member(settlementSeed).Submit(within(t, ample), party, void)
 		g.must(err)
-		contact, _ := g.runOffice()
-		f := follow(t, office.New(g.member(2), contact).Watch(office.Cursor{}))
-		var items []*office.Item
-		for i, party := range []client.Address{counterparty, addressOf(1)} {
-			items = append(items, f.through(uint64(i+1)).items...)
-			_, err = g.member(settlementSeed).Submit(within(t, ample), party, void)
-			g.must(err)
-		}
-		g.Trade(1, 100)
-		items = append(items, f.through(4).items...)
-		if !slices.ContainsFunc(items, func(item *office.Item) bool { return item.EndedBy == 3 }) {
-			t.Error("the first party is never told that the deal has ended")
-		}
-	})
+	}
+	g.Trade(1, 100)
+	items = append(items, f.through(4).items...)
+	if !slices.ContainsFunc(items, func(item *office.Item) bool { return item.Ending() == 3 }) || items[1].Ending() != 0 {
+		t.Errorf("the first party gets %v", items)
+	}
 }

@@ -85,11 +85,11 @@ The first run with a site cut off reported 402 missed trades. The fault was the 
 
 ## What an independent tester broke
 
-A tester, a model that had not written the code, found five faults on real processes and by reading. A cursor passed trades that nobody got ([970](bugs/970-a-cursor-passed-discarded-output.md)), or was another's ([971](bugs/971-the-cursor-of-another.md)).
+A tester, a model that had not written the code, found seven faults, on real processes and with scripted offices. A cursor passed trades that nobody got ([970](bugs/970-a-cursor-passed-discarded-output.md)), or was another's ([971](bugs/971-the-cursor-of-another.md)).
 A voided deal stayed live in the agent ([972](bugs/972-a-watch-sees-half-a-void.md)). A thief of the office's key kept its watches ([973](bugs/973-a-watch-outlived-the-offices-key.md)), and one lost trade stopped a member for good ([974](bugs/974-a-lost-trade-stopped-a-watch.md)).
+An office could make its watchers flood the gateways ([975](bugs/975-an-office-could-flood-the-gateways.md)), or hold them with frames that say nothing ([976](bugs/976-frames-that-say-nothing-kept-a-watch.md)).
 
 ## What was left
 
 - **A plain `inbox` still reads through gateways.** It must list trades of any age, from an office of an earlier release, and during a migration, and the stream serves none of those. It could take proofs where there are any, and fall back otherwise.
-- **A member sees only its own half of a void,** so a watch cannot tell it the position at which the deal ended. A later listing can.
 - **The TypeScript client has no watch.** It can use the agent.

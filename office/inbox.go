@@ -57,6 +57,27 @@ type Item struct {
 	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
 	// The office that passed it may have lacked it, or else this is a repeat.
 	Returned bool `json:"returned,omitzero"`
+	// Amended is set by a watch for a void that comes again, with EndedBy, because the void to the other party has now ended its deal.
+	Amended bool `json:"amended,omitzero"`
+}
+
+// Place returns the position at which a watch gives the item, which is the trade's own unless it is Amended.
+func (i *Item) Place() uint64 {
+	if i.Amended {
+		return i.EndedBy
+	}
+	return i.Position
+}
+
+// Ending returns the position that ended a deal, if the item is a cancellation or a whole void of it. Otherwise it is zero.
+func (i *Item) Ending() uint64 {
+	switch {
+	case i.Deal != nil && i.Deal.Ends:
+		return i.Position
+	case i.Kind == deal.KindVoid:
+		return i.EndedBy
+	}
+	return 0
 }
 
 // List yields the member's entries in order, a page at a time, without checking them against the ledger. An error ends it.

@@ -28,9 +28,13 @@ func (s *session) verify(ctx context.Context) error {
 		}
 		items, err := check(ctx, records[:alike])
 		for i, item := range items {
-			item.Returned = records[i].Returned
-			if !item.Returned && item.Position <= s.watch.progress.position {
-				return ErrBadInbox.Errorf("the office sends position %d out of order", item.Position)
+			item.Amended = records[i].amended
+			item.Returned = records[i].Returned && !item.Amended
+			if item.Amended && (item.Kind != deal.KindVoid || item.Place() <= s.watch.progress.position) {
+				continue // the void is for a key that is lost, or the member has had the trade that made it whole
+			}
+			if !item.Returned && item.Place() <= s.watch.progress.position {
+				return ErrBadInbox.Errorf("the office sends position %d out of order", item.Place())
 			}
 			if s.watch.progress.admit(item) {
 				s.items = append(s.items, item)
@@ -156,15 +160,11 @@ func (s *session) rebuild(ctx context.Context, records []pushed) ([]*Item, error
 
 // link sets the EndedBy of each deal that a later one of the items ends. The office's word on a deal is as of when it sent it.
 func link(items []*Item) {
-	var endings map[deal.ID]uint64
+	endings := make(map[deal.ID]uint64)
 	for _, item := range slices.Backward(items) {
-		switch {
-		case item.Deal == nil:
-		case item.Deal.Ends && endings == nil:
-			endings = map[deal.ID]uint64{item.Deal.ID: item.Position}
-		case item.Deal.Ends:
-			endings[item.Deal.ID] = item.Position
-		case item.Kind == deal.KindDeal && item.EndedBy == 0:
+		if ending := item.Ending(); ending > 0 {
+			endings[item.Deal.ID] = ending
+		} else if item.Kind == deal.KindDeal && item.EndedBy == 0 {
 			item.EndedBy = endings[item.Deal.ID]
 		}
 	}

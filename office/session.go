@@ -53,7 +53,8 @@ type session struct {
 // A pushed is a record with the whole of its proof.
 type pushed struct {
 	*officeapi.Record
-	proof push.Proof
+	proof   push.Proof
+	amended bool
 }
 
 // run gives news until the connection ends, and then has set the parting. It reports whether yield has refused more.
@@ -170,11 +171,13 @@ func send(conn net.Conn, m officeapi.Message) error {
 	return err
 }
 
-// receive reads frames until the connection fails or falls silent. The time that a slow caller holds it up does not count.
+// receive reads frames until the connection fails, or has brought nothing that moves the watch on for too long.
+// The time that a slow caller holds it up does not count.
 func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message) error {
-	watched := &watchedConn{conn, officeapi.PongTimeout}
-	in := bufio.NewReaderSize(watched, 512) // the TLS layer holds a whole record already
-	for {
+	in := bufio.NewReaderSize(conn, 512) // the TLS layer holds a whole record already
+	for left := officeapi.PongTimeout; ; {
+		deadline := time.Now().Add(left)
+		conn.SetReadDeadline(deadline)
 		frame, err := officeapi.ReadFromOffice(in)
 		if errors.Is(err, code.Malformed) {
 			return ErrBadInbox.Errorf("the office's stream is not well formed (%v)", err)
@@ -182,7 +185,12 @@ func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message
 		if err != nil {
 			return code.Unavailable.Errorf("the office no longer answers: %s", code.Sanitize(err.Error()))
 		}
-		watched.silence = maxSilence
+		switch frame.(type) {
+		case *officeapi.Block, *officeapi.Batch, *officeapi.Committee:
+			left = time.Until(deadline)
+		default:
+			left = maxSilence
+		}
 		select {
 		case frames <- frame:
 		case <-ctx.Done():
@@ -240,11 +248,10 @@ func (s *session) takeFrame(ctx context.Context, frame officeapi.Message) error 
 		s.batch = f.Shared
 		return nil
 	case *officeapi.Record:
-		if f.Returned && len(f.Proof) == 0 && !s.watch.ReadExpired {
-			s.gap.Returned = append(s.gap.Returned, f.Position)
-		} else {
-			s.unverified = append(s.unverified, pushed{f, push.Proof{Block: s.block, Batch: s.batch, Trade: f.Proof}})
-		}
+		s.takeRecord(f, false)
+		return nil
+	case *officeapi.Amended:
+		s.takeRecord(&f.Record, true)
 		return nil
 	}
 	// Each other frame moves the watch on, so the records before it come first.
@@ -266,6 +273,15 @@ func (s *session) takeFrame(ctx context.Context, frame officeapi.Message) error 
 		s.watch.rosters.named(ctx, f.Roster.Number)
 	}
 	return nil
+}
+
+func (s *session) takeRecord(r *officeapi.Record, amended bool) {
+	behind := r.Returned || amended
+	if behind && len(r.Proof) == 0 && !s.watch.ReadExpired {
+		s.gap.Returned = append(s.gap.Returned, r.Position)
+		return
+	}
+	s.unverified = append(s.unverified, pushed{r, push.Proof{Block: s.block, Batch: s.batch, Trade: r.Proof}, amended})
 }
 
 func (s *session) now() time.Time {

@@ -18,10 +18,10 @@ const ErrExpiredCursor = code.ExpiredCursor
 // News is what a watch has learned since the last. One comes at least every 40 seconds while the watch has a connection, and
 // one for each attempt that fails while it has none.
 type News struct {
-	// Items are the member's trades, verified, in the order of their positions but for those that are Returned.
+	// Items are the member's trades, verified, in the order of their Place but for those that are Returned.
 	// A deal is live only if it has neither Repeats nor EndedBy. What ends it later comes as an item of its own.
 	Items []*Item
-	// Gap has the trades that would be Returned items, but whose proofs the office no longer keeps. With Watch.ReadExpired there are none.
+	// Gap has the trades that would be Returned or Amended items, but whose proofs the office no longer keeps. With Watch.ReadExpired there are none.
 	Gap Gap
 
 	// Cursor is where to go on from. Store it after acting on the Items, which may then come again after a crash, so act by their IDs.
@@ -166,6 +166,10 @@ func (p *progress) holdAgainst(end uint64) error {
 
 // admit reports whether a verified item is to be given, and notes it. One watch gives a trade as Returned at most once.
 func (p *progress) admit(item *Item) bool {
+	if item.Amended {
+		p.reach(item.Place(), item.Time)
+		return true
+	}
 	given := p.returned[item.Position]
 	if !item.Returned {
 		p.proven = item.Position

@@ -101,9 +101,16 @@ func TestTheSlowestFailoverTakesUnder75Seconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member, office := net.Pipe()
 		defer member.Close()
-		go office.Write(officeapi.AppendFrame(nil, &officeapi.Pong{}))
+		go func() {
+			_, err := office.Write(officeapi.AppendFrame(nil, &officeapi.Pong{}))
+			for err == nil && sleep(t.Context(), 3*time.Second) { // these move nothing on
+				_, err = office.Write(officeapi.AppendFrame(nil, &officeapi.Block{}))
+			}
+		}()
 		began := time.Now()
-		err := receive(t.Context(), member, make(chan officeapi.Message, 1))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		err := receive(ctx, member, make(chan officeapi.Message, 100))
 		took := time.Since(began)
 		if !errors.Is(err, client.ErrUnavailable) || took <= officeapi.PingEvery || took+spreadOf(10_000_000) > 70*time.Second {
 			t.Errorf("a silent office gives %v after %v", err, took)

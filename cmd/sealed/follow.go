@@ -76,8 +76,8 @@ func (c *inboxCommand) inPeriod(news *office.News) (items []*office.Item, reache
 		case item.Time.Before(c.Since):
 		case c.Until.IsZero() || item.Time.Before(c.Until):
 			items = append(items, item)
-		case item.Position <= reached.Position:
-			reached = reached.Before(item.Position)
+		case item.Place() <= reached.Position:
+			reached = reached.Before(item.Place())
 		}
 	}
 	return items, reached

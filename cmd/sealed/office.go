@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/daemon"
 	"tidewater.example/sealed/office"
@@ -116,6 +117,8 @@ func describe(item *office.Item) string {
 		text += fmt.Sprintf(" (signed by %s alone)", item.AuthorName)
 	case item.Repeats > 0:
 		text += fmt.Sprintf(" (repeats %d)", item.Repeats)
+	case item.EndedBy > 0 && item.Kind == deal.KindVoid:
+		text += fmt.Sprintf(" (%q, ended by %d)", item.Deal.Reason, item.EndedBy)
 	case item.EndedBy > 0:
 		text += fmt.Sprintf(" (ended by %d)", item.EndedBy)
 	case item.Deal != nil && item.Deal.Reason != "":

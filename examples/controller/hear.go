@@ -62,10 +62,8 @@ func act(item *office.Item) {
 	switch {
 	case item.Kind == deal.KindDeal && item.Repeats == 0 && item.EndedBy == 0:
 		fmt.Printf("Deal %v stands: %s sells %s %d Wh.\n", item.Deal.ID, item.Deal.Seller, item.Deal.Buyer, item.Deal.AmountWh)
-	case item.Kind == deal.KindCancel:
-		fmt.Printf("Deal %v is cancelled.\n", item.Deal.ID)
-	case item.Kind == deal.KindVoid:
-		fmt.Printf("Deal %v is being voided: %q.\n", item.Deal.ID, item.Deal.Reason)
+	case item.Ending() > 0:
+		fmt.Printf("Deal %v is taken back.\n", item.Deal.ID)
 	}
 }
 

@@ -679,6 +679,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [872](872-a-block-sealed-late-taught-no-wait.md) | A block that was sealed in a later round taught the waits nothing | fixed |
 | [970](970-a-cursor-passed-discarded-output.md) | A cursor passed trades that nobody had got | fixed |
 | [971](971-the-cursor-of-another.md) | A watch took another member's or ledger's cursor | fixed |
-| [972](972-a-watch-sees-half-a-void.md) | A watch sees only half of a void | fixed in part |
+| [972](972-a-watch-sees-half-a-void.md) | A watch saw only half of a void | fixed |
 | [973](973-a-watch-outlived-the-offices-key.md) | A watch outlived the office's key | fixed |
 | [974](974-a-lost-trade-stopped-a-watch.md) | One lost trade stopped a member's watch for good | fixed |
+| [975](975-an-office-could-flood-the-gateways.md) | An office could have its watchers flood the gateways | fixed |
+| [976](976-frames-that-say-nothing-kept-a-watch.md) | Frames that said nothing kept a watch from failing over | fixed |

@@ -19,7 +19,7 @@ const (
 // for as long as it has room, so a caller whose answer was lost, or a second one close behind, needs no other watch.
 type feed struct {
 	base   uint64         // items has all the member's trades after this position, up to the cursor
-	items  []*office.Item // by position; each is read-only, since a page may be on its way out
+	items  []*office.Item // by their Place; each is read-only, since a page may be on its way out
 	bytes  int
 	latest office.News // without its items
 
@@ -36,7 +36,7 @@ func (f *feed) covers(after uint64) bool { return f.base <= after && after <= f.
 
 // indexAfter returns that of the first item after a position.
 func (f *feed) indexAfter(position uint64) int {
-	i, found := slices.BinarySearchFunc(f.items, position, func(item *office.Item, p uint64) int { return cmp.Compare(item.Position, p) })
+	i, found := slices.BinarySearchFunc(f.items, position, func(item *office.Item, p uint64) int { return cmp.Compare(item.Place(), p) })
 	if found {
 		i++
 	}
@@ -48,13 +48,11 @@ func (f *feed) take(news *office.News) {
 		if item.Returned {
 			f.returned[item.Position] = 0
 		}
-		if item.Deal != nil && item.Deal.Ends {
+		if item.Ending() > 0 {
 			f.end(item)
-		} else if item.Kind == deal.KindVoid {
-			f.forget(item.Deal.ID)
 		}
-		i := f.indexAfter(item.Position)
-		if held := i > 0 && f.items[i-1].Position == item.Position; item.Position > f.base && !held {
+		i := f.indexAfter(item.Place())
+		if held := i > 0 && f.items[i-1].Place() == item.Place(); item.Place() > f.base && !held {
 			f.items, f.bytes = slices.Insert(f.items, i, item), f.bytes+len(item.Data)
 		}
 	}
@@ -71,37 +69,20 @@ func (f *feed) end(ending *office.Item) {
 	for i, item := range f.items {
 		if item.Kind == deal.KindDeal && item.Deal.ID == ending.Deal.ID && item.EndedBy == 0 {
 			ended := *item
-			ended.EndedBy = ending.Position
+			ended.EndedBy = ending.Ending()
 			f.items[i] = &ended
 		}
 	}
-}
-
-// forget drops the items up to a deal that is being voided. Only the office knows when the other party has been
-// told too, which ends the deal, so a caller that has yet to pass it gets a new watch, with the office's present word.
-func (f *feed) forget(voided deal.ID) {
-	for i, item := range slices.Backward(f.items) {
-		if item.Kind == deal.KindDeal && item.Deal.ID == voided && item.EndedBy == 0 && item.Position <= f.latest.Cursor.Position {
-			for range i + 1 {
-				f.dropFirst()
-			}
-			return
-		}
-	}
-}
-
-func (f *feed) dropFirst() {
-	f.base, f.bytes = f.items[0].Position, f.bytes-len(f.items[0].Data)
-	f.items[0] = nil
-	f.items = f.items[1:]
 }
 
 func (f *feed) full() bool { return len(f.items) >= maxFeedItems || f.bytes >= maxFeedBytes }
 
 // trim makes room by dropping what has been acknowledged.
 func (f *feed) trim() {
-	for f.full() && f.items[0].Position <= f.acknowledged {
-		f.dropFirst()
+	for f.full() && f.items[0].Place() <= f.acknowledged {
+		f.base, f.bytes = f.items[0].Place(), f.bytes-len(f.items[0].Data)
+		f.items[0] = nil
+		f.items = f.items[1:]
 	}
 }
 
@@ -127,11 +108,6 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 		}
 	}
 	slices.Sort(p.Returned)
-	for _, item := range p.Items {
-		if item.Kind == deal.KindVoid {
-			f.forget(item.Deal.ID) // it may have come with the deal, and that is now as old as this page
-		}
-	}
 	f.trim()
 	return p, news
 }

@@ -77,18 +77,17 @@ func TestACallerIsToldOfAReturnedTradeUntilItGoesOn(t *testing.T) {
 	}
 }
 
-func TestAFeedForgetsADealThatIsBeingVoided(t *testing.T) {
-	later := newFeed(office.Cursor{})
-	later.take(newsAt(2, pushed(1, deal.KindDeal, 1), pushed(2, deal.KindDeal, 2)))
-	later.take(newsAt(3, pushed(3, deal.KindVoid, 1)))
-	together := newFeed(office.Cursor{})
-	together.take(newsAt(3, pushed(1, deal.KindDeal, 1), pushed(3, deal.KindVoid, 1)))
-	if p, _ := together.page(0, 9, time.Time{}); len(p.Items) != 2 {
-		t.Errorf("a new watch gives %v", p.Items)
+func TestAFeedEndsADealOnceItsVoidIsWhole(t *testing.T) {
+	f, whole := newFeed(office.Cursor{}), pushed(2, deal.KindVoid, 1)
+	whole.Amended, whole.EndedBy = true, 4
+	f.take(newsAt(3, pushed(1, deal.KindDeal, 1), pushed(2, deal.KindVoid, 1)))
+	half, _ := f.page(0, 9, time.Time{})
+	f.take(newsAt(5, whole))
+	again, _ := f.page(0, 9, time.Time{})
+	if half.Items[0].EndedBy != 0 || again.Items[0].EndedBy != 4 {
+		t.Errorf("the deal is ended by %d, and then by %d", half.Items[0].EndedBy, again.Items[0].EndedBy)
 	}
-	for _, f := range []*feed{later, together} {
-		if f.covers(0) || !f.covers(1) {
-			t.Errorf("the feed serves callers from position %d", f.base)
-		}
+	if p, _ := f.page(half.Cursor, 1, time.Time{}); len(p.Items) != 1 || p.Items[0] != whole || p.Cursor != 4 {
+		t.Errorf("a caller that has had the void gets %+v", p)
 	}
 }

@@ -55,7 +55,7 @@ type InboxPage struct {
 
 // add appends an item, and sets More if that fills the page.
 func (p *InboxPage) add(item *office.Item, limit int) {
-	p.Items, p.Cursor = append(p.Items, item), item.Position
+	p.Items, p.Cursor = append(p.Items, item), item.Place()
 	p.bytes += len(item.Data)
 	p.More = len(p.Items) == limit || p.bytes >= maxPageBytes
 }
