@@ -118,7 +118,7 @@ func TestAQuestionThatBusyDealersShedGoesNoFurther(t *testing.T) {
 
 // prompt returns what a controller decides while its batches have been in flight for so long, as all before them were.
 func prompt(age time.Duration) admission.Decision {
-	answer := admission.Answer{Stamp: admission.Stamp{InFlight: 100, Prior: age, Probe: true}, Took: age}
+	answer := admission.Answer{Stamp: admission.Stamp{InFlight: 100, Prior: age}, Took: age}
 	_, d := admission.Controller{}.Step(admission.Facts{InFlight: 100, Batches: 1, Flown: age, Answers: []admission.Answer{answer, answer}})
 	return d
 }

@@ -13,6 +13,7 @@ func newLimiter(places int) *Limiter {
 
 // The rates are near what MaxBatches full batches, or slowInFlight, can carry at each latency.
 func TestNothingIsShedWithinCapacity(t *testing.T) {
+	t.Parallel()
 	for latency, rate := range map[time.Duration]int{100 * time.Millisecond: 20_000, 300 * time.Millisecond: 12_000, 1200 * time.Millisecond: 2000} {
 		if r := newModel(rate*21/20, latency).run(rate, time.Minute); r.shed > 0 {
 			t.Errorf("with a latency of %v, %d trades were shed", latency, r.shed)
@@ -21,6 +22,7 @@ func TestNothingIsShedWithinCapacity(t *testing.T) {
 }
 
 func TestOverloadKeepsTheLedgerBusyAndTheBacklogShort(t *testing.T) {
+	t.Parallel()
 	for _, capacity := range []int{500, 2000, 10_000} {
 		m := newModel(capacity, 400*time.Millisecond)
 		onset := m.run(5*capacity, 30*time.Second)

@@ -5,7 +5,7 @@ import "time"
 const (
 	// MaxBatches is how many batches may lack a quorum's acks. Further trades wait, and make the next batch larger and cheaper.
 	MaxBatches = 6
-	// slowBatches takes its place while answers are over a second late, and is how many batches are spread over a long trip.
+	// slowBatches takes its place while answers are late and take over a second, and is how many batches are spread over a long trip.
 	slowBatches = 3
 	// portions is over how many batches a full path's trades are spread, so that one travels while another is answered.
 	portions = 3
@@ -14,13 +14,18 @@ const (
 	// promptTrip is the part of a trip that spaces no batches, since the beat does that.
 	promptTrip = 500 * time.Millisecond
 
-	// A probe is as many batches as a full path has, with so few places that they take no time to speak of. So it also shows
-	// what dealers spend on batches as such. It is alone for half of the fixed delay, or for leastLead.
-	probePlaces = 8
-	leastLead   = 250 * time.Millisecond
+	// leastPortion is just enough for a batch to go the way of a full one, with two trips and a reserve. Tinier
+	// ones are spared delays that the others meet at any size, so a limit that fell so far would never rise again.
+	leastPortion = 17
+	// A probe is the least portions, alone on the path for half of the fixed delay, or for leastLead.
+	// It has as many batches as a full path, so it also shows what dealers spend on batches as such.
+	leastLead = 250 * time.Millisecond
 
 	// leastRoom is what a gateway takes on however little its dealers carry.
 	leastRoom = 128
+	// slowRoom is what it takes on while a trip takes seconds, whatever the limit. A member that is
+	// refused halves its own window, and needs several such trips to open it again.
+	slowRoom = 16384
 	// smallBurst is what the queue takes for up to the Patience, whatever the dealers have shown.
 	smallBurst = 1024
 	// A trade may wait in the queue for leastWait and two trips, of which each counts for at most slowestTrip.
@@ -56,6 +61,7 @@ type Decision struct {
 
 	Room        int           // for trades that no quorum has answered, in the queue and in flight
 	LongestWait time.Duration // in the queue, after which a trade is refused
+	LeastRetry  time.Duration // for a member that is refused, since no place comes free sooner
 	Limit       int           // on the places in flight
 	Rate        int           // places that the dealers answer in a second
 
@@ -123,7 +129,7 @@ func (c *Controller) decideCut(f Facts, d *Decision) {
 	}
 	// A path that is always full never shows its fixed delay, so now and then it is drained for a probe.
 	probe := limited && f.Now.Sub(c.limitedAt) > c.path.probeGap()
-	drained := f.InFlight <= f.Batches*probePlaces
+	drained := f.InFlight <= f.Batches*leastPortion
 	portion := min(d.Limit/portions, f.Fit)
 	most := MaxBatches
 	if c.path.late && c.path.last > time.Second {
@@ -137,9 +143,9 @@ func (c *Controller) decideCut(f Facts, d *Decision) {
 	case f.Batches > 0 && f.Now.Before(c.leadUntil):
 		d.Wake = c.leadUntil
 	case probe && f.Batches < portions-1 && drained:
-		d.Cut = min(probePlaces, f.Fit)
+		d.Cut = min(leastPortion, f.Fit)
 	case probe && drained:
-		d.Cut, d.Stamp.Probe = min(probePlaces, f.Fit), true
+		d.Cut, d.Stamp.Probe = min(leastPortion, f.Fit), true
 		c.limitedAt, c.leadUntil = f.Now, f.Now.Add(max(c.path.fixed/2, leastLead))
 	case probe || limited && portion > free:
 	case limited:
@@ -166,20 +172,29 @@ func (c *Controller) decideCut(f Facts, d *Decision) {
 // decideRoom sets d.Room, d.Full and d.LongestWait. The queue is unbounded until it is too long, so that a burst is taken whole.
 func (c *Controller) decideRoom(f Facts, p path, d *Decision) {
 	needed := max(d.Limit*7/4, leastRoom)
+	slow := p.fixed > Patience || p.last > 2*Patience
+	if slow {
+		needed, d.LeastRetry = slowRoom, min(p.last, slowestTrip)/2
+	}
 	if len(f.Answers) > 0 {
 		c.room = max(needed, c.room+(needed-c.room)/16)
+		c.room = min(c.room, 2*needed)
 	}
 	beyondPatience := f.Waiting > d.Limit && f.Waiting+f.InFlight > p.within(max(Patience, 2*p.last))
 	lasting := f.Waited > Patience || f.Waited+f.Flown > p.target() && f.Waiting > smallBurst
 	stillLong := f.Now.Before(c.fullUntil) && f.Waiting+f.InFlight > d.Limit
 	// Until the path has a queue, its rate says only how far the limit has risen.
 	opening := !p.queueing(p.last) && f.Flown < max(p.target(), Patience) && f.Batches < MaxBatches
-	if beyondPatience && lasting && !opening || stillLong {
+	tooLong := beyondPatience && lasting && !opening
+	if slow {
+		tooLong = f.Waiting+f.InFlight > slowRoom*3/4 // rations keep the rest free
+	}
+	if tooLong || stillLong {
 		c.fullUntil = f.Now.Add(Patience + min(p.last, slowestTrip))
 	}
 	d.Room, d.Full = MaxWindow, f.Now.Before(c.fullUntil)
 	if d.Full {
 		d.Room = max(needed, c.room)
 	}
-	d.LongestWait = leastWait + 2*max(min(p.last, slowestTrip), min(f.Flown, Patience))
+	d.LongestWait = leastWait + 2*max(min(p.last, slowestTrip), min(f.Flown, 2*Patience))
 }

@@ -21,6 +21,7 @@ func TestTheWindowOpensAgainIfAcksAndBlocksTakeSecondsAtAnyLoad(t *testing.T) {
 }
 
 func TestAnOverloadedPathCarriesItsCapacityWhateverItsFixedDelay(t *testing.T) {
+	t.Parallel()
 	for _, capacity := range []int{100, 400} {
 		for latency := 50 * time.Millisecond; latency < 6*time.Second; latency = latency * 3 / 2 {
 			m := newModel(10_000, 20*time.Millisecond)
@@ -36,6 +37,7 @@ func TestAnOverloadedPathCarriesItsCapacityWhateverItsFixedDelay(t *testing.T) {
 
 // Smaller batches would be no quicker, so a limit that shrank them would only lower the rate.
 func TestDealersWhoseTimeGoesOnBatchesAsSuchGetLargeOnes(t *testing.T) {
+	t.Parallel()
 	for _, overhead := range []int{100, 300, 1000, 3000} {
 		m := newModel(1000, 20*time.Millisecond)
 		m.run(200, 10*time.Second)
@@ -50,13 +52,31 @@ func TestDealersWhoseTimeGoesOnBatchesAsSuchGetLargeOnes(t *testing.T) {
 	}
 }
 
+// Liars can make every batch wait for its reserve. The tiniest have none, and must not pass for the path's fixed delay.
+func TestADelayThatSparesTinyBatchesDoesNotShrinkThemAll(t *testing.T) {
+	t.Parallel()
+	const rate = 2000
+	for straggle := 200 * time.Millisecond; straggle < 1500*time.Millisecond; straggle += 200 * time.Millisecond {
+		m := newModel(5000, 50*time.Millisecond)
+		m.run(100, 5*time.Second)
+		m.straggle = 100 * time.Millisecond
+		m.run(rate, 10*time.Second)
+		m.straggle = straggle
+		onset, later := m.run(rate, 15*time.Second), m.run(rate, time.Minute)
+		t.Logf("with %v: %+v, then %+v", straggle, onset, later)
+		if later.shed > 0 || onset.saved < 15*rate*2/3 {
+			t.Error("want two thirds of the load saved at first, and then all")
+		}
+	}
+}
+
 // All that is in flight is answered together, so a whole limit that went out at once would be a long pause.
 func TestAPathThatTurnsSlowIsNotGivenAllThatAQuickOneWas(t *testing.T) {
 	m := newModel(10_000, 20*time.Millisecond)
 	m.run(200, 10*time.Second)
 	m.capacity, m.latency = 300, 3*time.Second
 	m.run(100, 10*time.Second)
-	if r := m.run(3000, 3*time.Second); r.mostInFlight > batch.MaxTrades {
+	if r := m.run(3000, 3*time.Second); r.mostInFlight > slowInFlight/2 {
 		t.Errorf("%d places were in flight", r.mostInFlight)
 	}
 }

@@ -20,6 +20,7 @@ type model struct {
 	latency  time.Duration
 	batch    time.Duration // answers come together this often
 	overhead int           // what a batch costs the dealers besides its trades, in trades
+	straggle time.Duration // added to the latency of a batch of 16 trades or more, which has a reserve
 	refused  map[*Share]bool
 
 	now        time.Time
@@ -96,7 +97,11 @@ func (m *model) answer(r *result) (answers []Answer) {
 	}
 	for m.now.Sub(start)%m.batch == 0 && len(m.flights) > 0 {
 		f := m.flights[0]
-		if f.left > 0 || m.now.Sub(f.cutAt) < m.latency {
+		latency := m.latency
+		if len(f.trades) >= 16 {
+			latency += m.straggle
+		}
+		if f.left > 0 || m.now.Sub(f.cutAt) < latency {
 			break
 		}
 		for _, a := range f.trades {

@@ -8,7 +8,7 @@ import (
 
 const (
 	// leastInFlight is so low that a link which has lost most of its rate still answers within a second or two.
-	leastInFlight = 32
+	leastInFlight = portions * leastPortion
 	// firstInFlight is what dealers are given before they have answered anything: a beat's trades at the grid's peak.
 	firstInFlight = 384
 	// restingInFlight is what a quiet gateway keeps of that, for a burst to start from.
@@ -47,12 +47,12 @@ type Answer struct {
 // dealers' processors and disks. It has a rate, and a fixed delay that no smaller load would shorten.
 //
 // One late answer cannot tell the two apart, so it is put down to the rate, which lowers the limit. If a batch that
-// was cut under that lower limit is late too, by seconds that the rate does not explain, the delay is fixed, and the limit
-// rises again. A shorter fixed delay is measured by a probe, since lost packets on a full link would pass for one.
+// was cut under that lower limit is late too, by a second or more that the rate does not explain, the delay is fixed, and the
+// limit rises again. A fixed delay of under two seconds is measured by a probe, since lost packets on a full link would pass for one.
 type path struct {
 	rate      float64       // places a second
 	fixed     time.Duration // zero before the first answer
-	doubtful  bool          // the last probe more than doubled that, perhaps only because a packet was lost
+	doubtful  bool          // that has just risen far, perhaps only because a packet was lost
 	ordering  time.Duration // the wait for a block, smoothed
 	last      time.Duration // what the latest answer took
 	firstLate float64       // the rate that the first late answers showed, before the lower limit could make it less
@@ -74,8 +74,11 @@ func (p path) within(d time.Duration) int { return int(p.rate * d.Seconds()) }
 
 // limit returns how many places may be in flight.
 func (p path) limit() int {
-	most := min(max(p.within(max(time.Second, p.fixed*3/2)), slowInFlight), mostInFlight)
-	return min(max(p.within(p.target()), leastInFlight), most)
+	least, most := leastInFlight, min(max(p.within(max(time.Second, p.fixed*5/3)), slowInFlight), mostInFlight)
+	if p.fixed > Patience { // it would take a minute to double from the least
+		least, most = batch.MaxTrades, slowInFlight
+	}
+	return min(max(p.within(p.target()), least), most)
 }
 
 // answered takes in one answer, which leaves so many places in flight.
@@ -110,16 +113,20 @@ func (p path) answered(a Answer, left int) path {
 // fixedAfter returns the fixed delay, given an answer and the most places that were in flight with it.
 func (p path) fixedAfter(a Answer, load, left int) (fixed time.Duration, doubtful bool) {
 	twice := min(a.Took, a.Prior) // a single stall says nothing about the path
-	switch {
-	case twice > 0 && a.Probe:
+	if a.Probe {
 		twice = min(a.Took, portions*a.Prior) // the answer before may have been a lone batch's
-		fallthrough
-	case twice > 0 && load <= leastInFlight && left == 0:
-		return twice, twice > 2*p.fixed && twice < time.Second
-	case load <= leastInFlight && twice > p.fixed:
-		return twice, p.doubtful
-	case a.AfterLate && twice > max(p.target(), Patience) && load < p.within(twice*3/4):
-		return twice, false
+	}
+	// Part of the time that a light load takes is put down to the rate. That has a bound, since the rate may be only that load's.
+	transit := time.Duration(float64(a.InFlight) / p.rate * float64(time.Second))
+	rest := twice - min(transit, twice*2/5, leastSlack)
+	light := load <= leastInFlight
+	switch {
+	case twice > 0 && (a.Probe || light && left == 0):
+		return rest, rest > 2*p.fixed && rest < time.Second
+	case light && rest > p.fixed:
+		return rest, p.doubtful
+	case a.AfterLate && twice > max(p.target(), time.Second) && load < p.within(twice*3/4):
+		return twice, twice < Patience
 	case load > a.InFlight: // it went ahead of others, and so spared the time that they take as batches
 		return p.fixed, p.doubtful
 	}

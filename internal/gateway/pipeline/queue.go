@@ -105,6 +105,10 @@ func fitting[T any](trades []Trade[T], most int) (n, places int) {
 func (p *Pipeline[T]) cut(d admission.Decision, now time.Time) {
 	var chosen []Trade[T]
 	if d.Stamp.Limited {
+		p.dropAbandoned()
+		if len(p.queue) == 0 {
+			return
+		}
 		chosen = p.takeInTurns(d.Cut)
 	} else {
 		n, _ := fitting(p.queue, d.Cut)
@@ -143,12 +147,33 @@ func (t *Trade[T]) unwanted(now time.Time) error {
 			return err
 		}
 	}
+	if t.abandoned() {
+		return errAbandoned
+	}
+	return nil
+}
+
+var errAbandoned = code.Unavailable.Errorf("its sender stopped waiting")
+
+func (t *Trade[T]) abandoned() bool {
 	select {
 	case <-t.Gone:
-		return code.Unavailable.Errorf("its sender stopped waiting")
+		return true
 	default:
-		return nil
+		return false
 	}
+}
+
+// dropAbandoned fails the waiting trades whose senders have left. They are the oldest, so they would otherwise leave each batch short.
+func (p *Pipeline[T]) dropAbandoned() {
+	p.queue = slices.DeleteFunc(p.queue, func(t Trade[T]) bool {
+		gone := t.abandoned()
+		if gone {
+			p.fail(t.Ticket, errAbandoned)
+			p.waiting -= t.places()
+		}
+		return gone
+	})
 }
 
 // takeFirst takes the n oldest trades out of the queue.
