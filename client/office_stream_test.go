@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -279,4 +280,21 @@ func TestAWatcherIsSentATradeThatReturnsBehindItsCursorByAnyOffice(t *testing.T)
 	g.Trade(1, 100)
 	early.watch(readtest.Counterparty, officeapi.Watch{After: 2}).expect("1 returned")
 	early.watch(readtest.Stranger, officeapi.Watch{After: 2}).caughtUp()
+}
+
+func TestAClosedPeriodIsRepeatedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 890, `the closed period is not repeated`, func(t *testing.T) {
+		g := newMarket(t)
+		g.Trade(1, 100)
+		contact, _ := g.runOffice()
+		m, closed := g.member(settlementSeed), someDay
+		closed.AsOf = 1
+		_, err := office.New(m, contact).Statement(within(t, ample), closed, nil)
+		g.must(err)
+		g.Break(readtest.Faults{Down: 0b11})
+		if _, err := office.New(m.WithTimeout(time.Second), contact).Statement(within(t, ample), closed, nil); err != nil {
+			t.Errorf("the closed period is not repeated: %v", err)
+		}
+	})
 }

@@ -187,6 +187,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [pieces-of-a-flat-digest](pieces-of-a-flat-digest.md) | A committee in pieces that verify from the end, with no new digest. |
 | [deals](deals.md) | Whose keys count as a party's, how a deal is ended, one bad signature among many, and what a disclosure must carry. |
 | [office](office.md) | An inbox of pointers, the SQL drivers' cost to a node, indexes that slowed with age, and a month of ten million deals. |
+| [the-office-pushes](the-office-pushes.md) | The office's side of the push: one cursor, files that mend themselves, several processes, and what a watcher costs. |
 | [watching-the-inbox](watching-the-inbox.md) | The member's side of the push: its proof, which old committees to believe, ended deals, and failing over. |
 | [console](console.md) | Whom the console believes, and how often it asks. |
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |

@@ -31,8 +31,8 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-// These turn on the measurement of an office's watchers. It is off because it takes minutes, and some 30,000
-// open files. `make test-office` turns it on. See journal/the-office-pushes.md.
+// These turn on the measurement of an office's watchers. It is off because it takes minutes, and a
+// file for each watcher. `make test-office` turns it on. See journal/the-office-pushes.md.
 var (
 	idleWatchers = flag.Int("idle-watchers", 0, "measure an office with so many members that only ping")
 	busyRate     = flag.Int("busy-rate", 0, "measure an office while so many deals a second are made")

@@ -537,6 +537,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [826](826-the-advised-count-billed-a-deal-twice.md) | The `--lost` that a restored office advised billed a deal twice | fixed |
 | [827](827-settled-csv-lacked-a-deals-terms.md) | Settlement's CSV left a deal's terms empty | fixed |
 | [828](828-ordinary-databases-stopped-the-office.md) | Ordinary set-ups of its database stopped the office | fixed |
+| [890](890-an-office-answers-nothing-without-a-quorum.md) | An office answers nothing while the ledger has no quorum | a limit |
 
 ## The authority, set-up and commands
 
