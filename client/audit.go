@@ -56,9 +56,22 @@ func (r *relay) AuditSecret(ctx context.Context, key group.Encoded) (*AuditSecre
 	if !m.holdsGrant(&record.Registry) {
 		return nil, code.Unconfirmed.After(m.ledger.options.Patience/4, "some dealers have yet to hear that the member's grants are revoked")
 	}
+	if record.HasLost(key) {
+		return nil, &lostKeyError{writtenOff: record.WrittenOff, error: code.NoAuditKey.Errorf("no grant carries audit key %s, and without it no trade that was saved under that key opens; "+
+			"have the authority issue the grant again with that key at hand or, if nobody has it, write those trades off", genesis.AuditKey.Format(key))}
+	}
 	return nil, code.NoAuditKey.Errorf("this member's grant carries no good copy of audit key %s, and without it no trade that was saved under that key opens; "+
 		"have the authority issue the grant again with that key at hand", genesis.AuditKey.Format(key))
 }
+
+// A lostKeyError says that, at a proven tip, no grant carried an audit key. Trades under it that are written off are
+// then gaps. Otherwise a few trades that nobody can settle would keep settlement from all later ones.
+type lostKeyError struct {
+	error
+	writtenOff ledger.Spans
+}
+
+func (e *lostKeyError) Unwrap() error { return e.error }
 
 func (m *Member) holdsGrant(r *genesis.Registry) bool {
 	_, key := m.keys.GrantKey()

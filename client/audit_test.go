@@ -6,11 +6,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -126,6 +128,51 @@ func TestAGrantWithoutTheAuditKeyFailsAndJudgesNoTrade(t *testing.T) {
 	}
 }
 
+// withLostAuditKey returns a site whose only grant, the stranger's, lacks the audit key of trade 5. Trade 6 has a later key.
+func withLostAuditKey(t *testing.T) (*site, []*share.Draft) {
+	s, drafts := acrossAuditKeys(t)
+	for _, founding := range s.Genesis.Grants {
+		s.Decree(&ledger.Decree{Act: ledger.RevokeGrant, Grant: genesis.Grant{Key: founding.Key}})
+	}
+	s.grantWithBoxes(badBoxes["empty"])
+	s.SetAuditKey()
+	s.Handover()
+	later, _ := s.Trade(1, 100)
+	return s, append(drafts, later...)
+}
+
+func TestSettlementPassesALostAuditKeyOnlyOnceItsTradesAreWrittenOff(t *testing.T) {
+	s, drafts := withLostAuditKey(t)
+	settle := func() (opened, lost []uint64, _ error) {
+		for trade, err := range s.as(readtest.Stranger).Settle(within(t, ample), 1, false) {
+			switch {
+			case err != nil:
+				return opened, lost, err
+			case trade.WrittenOff:
+				lost = append(lost, trade.Position)
+			case bytes.Equal(trade.Body, drafts[trade.Position-1].Body):
+				opened = append(opened, trade.Position)
+			}
+		}
+		return opened, lost, nil
+	}
+	s.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 4, Last: 4}}})
+	if opened, lost, err := settle(); !slices.Equal(opened, []uint64{1, 2, 3, 4}) || lost != nil || !errors.Is(err, client.ErrNoAuditKey) {
+		t.Errorf("before the write-off it opened %v and lost %v: %v", opened, lost, err)
+	}
+	s.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 5, Last: 5}}})
+	if opened, lost, err := settle(); !slices.Equal(opened, []uint64{1, 2, 3, 4, 6}) || !slices.Equal(lost, []uint64{5}) || err != nil {
+		t.Errorf("after the write-off it opened %v and lost %v: %v", opened, lost, err)
+	}
+	if _, err := s.as(readtest.Counterparty).Read(within(t, ample), drafts[4].ID()); err != nil {
+		t.Errorf("a party reads the trade: %v", err)
+	}
+	s.Grant(readtest.Stranger, 1)
+	if opened, lost, err := settle(); len(opened) != len(drafts) || err != nil {
+		t.Errorf("once the key was found it opened %v and lost %v: %v", opened, lost, err)
+	}
+}
+
 // hidingBoxes are the ways in which a gateway can try to pass off a good box as missing. Only the last block has the box.
 func (s *site) hidingBoxes() map[string]vice {
 	return map[string]vice{
@@ -178,5 +225,35 @@ func TestATradeInFlightIsSavedUnderTheNewAuditKey(t *testing.T) {
 		if trade, err := s.as(keys).Read(within(t, ample), receipt.ID); err != nil || !bytes.Equal(trade.Body, body) {
 			t.Errorf("reading it: %v", err)
 		}
+	}
+}
+
+func TestAnIdleMemberSplitsNothingForAReplacedAuditKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 988, `split for the old committee too`, saveLongAfterANewAuditKey)
+}
+
+func saveLongAfterANewAuditKey(t *testing.T) {
+	s := newSite(t, 4)
+	author := s.through(t, s.bad).Member(readtest.Author)
+	if _, err := author.Submit(within(t, ample), counterparty, body); err != nil {
+		t.Fatal(err)
+	}
+	s.SetAuditKey()
+	s.Handover()
+	s.Handover()
+
+	var splits atomic.Int32
+	s.bad.set(vice{gate: func(_ context.Context, procedure string) error {
+		if procedure == api.GatewayServiceSubmitProcedure {
+			splits.Add(1)
+		}
+		return nil
+	}})
+	if _, err := author.Submit(within(t, ample), counterparty, body); err != nil {
+		t.Fatal(err)
+	}
+	if splits.Load() > 1 {
+		t.Error("the trade was split for the old committee too")
 	}
 }

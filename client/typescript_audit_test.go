@@ -41,6 +41,18 @@ func TestTypeScriptWithoutTheAuditKeyJudgesNoTrade(t *testing.T) {
 	}
 }
 
+func TestTypeScriptCallsATradeLostOnlyIfNoGrantHasItsAuditKey(t *testing.T) {
+	t.Parallel()
+	s, drafts := withLostAuditKey(t)
+	ts := newScript(t)
+	read := task{Profile: s.profile(t, stranger, s.good), Verb: "read", ID: drafts[4].ID()}
+	ts.expect(code.NoAuditKey, read)
+	s.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 5, Last: 5}}})
+	ts.expect(code.WrittenOff, read)
+	s.Grant(readtest.Settlement, 1)
+	ts.expect(code.NoAuditKey, read)
+}
+
 func TestTypeScriptBelievesNoGatewayThatHidesItsAuditKey(t *testing.T) {
 	t.Parallel()
 	s, drafts := acrossAuditKeys(t)

@@ -28,6 +28,11 @@ type rebuildJob struct {
 // has failed at every gateway, or when the others have had their time and not rebuilt it.
 func (m *Member) rebuild(ctx context.Context, g *gateway, job *rebuildJob, key *group.Scalar) ([]read.Result, error) {
 	results, err := m.readThrough(ctx, g, job.Job, key)
+	if lostKey, ok := errors.AsType[*lostKeyError](err); ok { // which is proven, so no other gateway can do better
+		if lost := job.WrittenOff(lostKey.writtenOff); lost != nil {
+			return lost, nil
+		}
+	}
 	if !errors.Is(err, code.Unavailable) {
 		return results, err
 	}

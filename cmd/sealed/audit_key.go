@@ -102,31 +102,30 @@ func (f foundingAuditFlags) addAuditKey(terms *genesis.Genesis) error {
 
 // signingAuditFlags give a holder the audit keys that a proposal needs.
 type signingAuditFlags struct {
-	AuditKey     []string   `sep:"none" placeholder:"FILE" help:"The file of an audit key. Repeat it for each. The default is every audit*.key beside the holder's key."`
+	AuditKey     []string   `sep:"none" placeholder:"FILE" help:"The file of an audit key. Repeat it for each. For a grant the default is every audit*.key beside the holder's key. For set-audit-key, name the new key's file."`
+	Grant        []grantKey `placeholder:"KEY" help:"For set-audit-key: the key of a grant in force, as your own sealed status lists it. Repeat it for each. The new key goes to no other."`
 	LostAuditKey []auditKey `placeholder:"KEY" help:"An audit key that no holder and no grant has any more. The new grant then opens no trade that was saved under it."`
 }
 
 // keyring reads audit keys only if the plan needs them, so that a damaged file holds up no other decree.
-func (f signingAuditFlags) keyring(plan *authority.Plan, holderKey string) (authority.AuditKeyring, error) {
+func (f signingAuditFlags) keyring(plan *authority.Plan, act authority.Act, holderKey string) (ring authority.AuditKeyring, err error) {
 	if len(plan.AuditKeys()) == 0 {
-		return authority.AuditKeyring{}, nil
+		return ring, nil
 	}
-	secrets, err := f.load(filepath.Dir(holderKey))
-	return authority.AuditKeyring{Secrets: secrets, Lost: keysAs[group.Encoded](f.LostAuditKey)}, err
-}
-
-func (f signingAuditFlags) load(folder string) (secrets []*share.AuditSecret, _ error) {
-	if len(f.AuditKey) == 0 {
-		return config.LoadAuditKeysIn(folder)
+	ring.Lost, ring.Grantees = keysAs[group.Encoded](f.LostAuditKey), keysAs[group.Encoded](f.Grant)
+	// The holder's folder has every earlier key too, so a proposal could bring back one that was stolen.
+	if len(f.AuditKey) == 0 && act != authority.SetAuditKey {
+		ring.Secrets, err = config.LoadAuditKeysIn(filepath.Dir(holderKey))
+		return ring, err
 	}
 	for _, path := range f.AuditKey {
 		secret, err := config.LoadAuditKey(path)
 		if err != nil {
-			return nil, err
+			return ring, err
 		}
-		secrets = append(secrets, secret)
+		ring.Secrets = append(ring.Secrets, secret)
 	}
-	return secrets, nil
+	return ring, nil
 }
 
 type proposeSetAuditKey struct {

@@ -10,7 +10,7 @@ import { headerOf, type Proofs } from "./proofs.js";
 import type { RosterRef } from "./rosterfile.js";
 import type { RosterView } from "./rosterview.js";
 import { parseProof, parseRegistryProof, type Receipt } from "./verifier.js";
-import { type Bytes, ensure, equal, hex, SealedError } from "./wire.js";
+import { type Bytes, ensure, equal, hex, isZero, SealedError } from "./wire.js";
 
 // How long a read waits for dealers that withhold a trade to become a quorum, or to hear of a grant.
 // It waits as long for another gateway to rebuild a trade that is written off.
@@ -18,6 +18,9 @@ const CONFIRMATION_MS = 5_000;
 
 /** A trade as it was read, with the roster that was in force at its block. */
 export type SavedTrade = Trade & { receipt: Receipt; roster: RosterRef };
+
+/** A proven registry shows that no grant carries the audit key of a trade, and that the trade is written off. */
+class KeyLost extends Error {}
 
 export class Reader {
   readonly #grantMemory = new Memory();
@@ -48,16 +51,19 @@ export class Reader {
   /**
    * Returns the secret of an audit key from the member's box. A secret proves itself, so any registry that has
    * a good box will do. Only the registry of a proven tip shows that there is none, since a gateway can hide a decree.
+   * If no grant carries the key, and the trade at the position is written off, it throws KeyLost.
    */
-  async #auditSecret(service: Service, key: Bytes): Promise<bigint> {
+  async #auditSecret(service: Service, key: Bytes, position: number): Promise<bigint> {
     const [keys] = this.keys;
     let secret = this.#auditSecrets.get(hex(key));
     secret ??= keys.openBox(key, parseRegistryProof((await service.registry({})).proof).record.boxes);
     if (secret === undefined) {
-      const { boxes, grants } = await this.proofs.currentRegistry(service);
+      const { boxes, grants, writtenOff } = await this.proofs.currentRegistry(service);
       const { grantKey } = keys;
       const granted = grants.some((grant) => equal(grant.key, grantKey));
       ensure(granted, "unconfirmed", "some dealers have yet to hear that the member's grants are revoked");
+      const carried = boxes.some((box) => equal(box.auditKey, key) && !isZero(box.sealed));
+      if (!carried && writtenOff.some(({ first, last }) => first <= position && position <= last)) throw new KeyLost();
       secret = keys.openBox(key, boxes);
     }
     ensure(
@@ -95,10 +101,12 @@ export class Reader {
       return provenAt < Infinity && (everywhere || performance.now() - provenAt > CONFIRMATION_MS);
     };
     const climb = (service: Service, gateway: Gateway) =>
-      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, access, (key) => this.#auditSecret(service, key))
+      new Climb(this.proofs.verifier, memory(), this.proofs.dealers(service), proof, access, (key) =>
+        this.#auditSecret(service, key, receipt.position),
+      )
         .run(road)
         .catch(async (err) => {
-          if (err.code === "unavailable" && (await isGap(service, gateway))) {
+          if (err instanceof KeyLost || (err.code === "unavailable" && (await isGap(service, gateway)))) {
             return new SealedError(
               "written_off",
               "the trade is saved, but cannot be rebuilt, and the authority has written it off as lost",

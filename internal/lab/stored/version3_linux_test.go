@@ -94,8 +94,9 @@ func setAuditKey(t *testing.T) {
 	await("none: a third of any one committee can open every trade")
 	key := strings.TrimSpace(run(t, "sealed", "authority", "audit-key", "new", "--out", "run/authority/audit.key"))
 	run(t, "sealed", "authority", "propose", "set-audit-key", genesis, "--out", "audit.json", key)
+	grant := strings.TrimSpace(run(t, "sealed", "member", "grant-key", "--profile", "run/members/settlement"))
 	for _, holder := range []string{"key0", "key1"} {
-		run(t, "sealed", "authority", "sign", genesis, "--key", "run/authority/"+holder, "audit.json")
+		run(t, "sealed", "authority", "sign", genesis, "--key", "run/authority/"+holder, "--audit-key", "run/authority/audit.key", "--grant", grant, "audit.json")
 	}
 	run(t, "sealed", "authority", "apply", genesis, "audit.json")
 	await(key + ", from epoch")

@@ -56,6 +56,8 @@ func (plan *Plan) AuditKeys() (keys []group.Encoded) {
 type AuditKeyring struct {
 	Secrets []*share.AuditSecret
 	Lost    []group.Encoded // that nobody has any more
+	// Grantees are the grant keys that the holder knows to be in force. A new audit key goes to no other.
+	Grantees []group.Encoded
 }
 
 // fillBoxes seals audit keys to the grants that the plan names. Every holder does it afresh before it
@@ -69,10 +71,18 @@ func (plan *Plan) fillBoxes(ring AuditKeyring) error {
 		case held && slices.Contains(lost, key):
 			return code.BadConfig.Errorf("--lost-audit-key: you hold %s, so it is not lost; give the other holders a copy", typed)
 		case !held && p.Act == SetAuditKey:
-			return code.BadConfig.Errorf("audit key: you do not hold %s; get its file from the holder who made it, and put it beside your key", typed)
+			return code.BadConfig.Errorf("audit key: you have not named the file of %s; get the new key's file from the holder who made it, keep it beside your key, "+
+				"and name it with --audit-key. Name no earlier key, which may have been stolen", typed)
 		case !held && !slices.Contains(lost, key):
 			return code.BadConfig.Errorf("audit key: a grant must carry %s, which you do not hold; put its file beside your key. Another holder has it, "+
 				"and any grant's holder can run `sealed member export-audit-keys`. Only if nobody has it, name it with --lost-audit-key", typed)
+		}
+	}
+	// Anyone may write a proposal, and one signature gives the secret away. The ledger's own check of the boxes comes too late.
+	for _, b := range p.Boxes {
+		if p.Act == SetAuditKey && !slices.Contains(ring.Grantees, b.Grantee) {
+			return code.BadConfig.Errorf("--grant: signing would give the audit key to grant key %s, which you have not named; name each grant in force, "+
+				"as your own `sealed status` lists them. If this is not one, do not sign, and find out who wrote the proposal", genesis.GrantKey.Format(b.Grantee))
 		}
 	}
 	filled := genesis.FillBoxes(p.Boxes, secrets...)

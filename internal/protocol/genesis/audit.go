@@ -90,6 +90,11 @@ func (r *Registry) OpenBox(keys *share.Keys, auditKey group.Encoded) (*share.Aud
 	return keys.OpenBox(auditKey, r.Boxes[i].Sealed)
 }
 
+// HasLost reports whether no grant carries an audit key. The authority has then signed every grant without it.
+func (r *Registry) HasLost(auditKey group.Encoded) bool {
+	return !slices.ContainsFunc(r.Boxes, func(b Box) bool { return b.AuditKey == auditKey && !b.Empty() })
+}
+
 // SetAuditKey gives the ledger an audit key from its first epoch on. The grants must be in place.
 func (g *Genesis) SetAuditKey(secret *share.AuditSecret) {
 	g.AuditKeys = []group.Encoded{secret.Public()}
