@@ -48,6 +48,9 @@ It also gave the assembler two new ways to cheat, by a key of its own or by boxe
 Boxes take no randomness. So each holder computes them afresh before it signs, and a threshold of signatures vouches for what no node can check.
 The price is that one holder's signature gives s to the grantee, even if the decree is never applied. `show` and `sign` say so. Any holder could give s away in any case.
 
+Saying so was thought to be enough, and that was wrong. Anyone may write a proposal, and a holder who signs offline cannot tell whose a grant key is. The ledger's check of the boxes comes after the secret has left.
+A tester got s by adding one box ([bug 986](bugs/986-a-proposal-could-divert-the-audit-key.md)), and had a stolen key set again ([bug 987](bugs/987-a-stolen-audit-key-could-be-set-again.md)). So each holder now names the new key's file and the grants itself.
+
 An empty box never replaces a full one. Otherwise a second grant, signed after the holders had lost a key, would take it from the one member who could give it back.
 
 ## A reader that lacks s
@@ -57,6 +60,9 @@ An earlier prototype printed sound trades as malformed when it lacked s, and rep
 - **The lack of a key is an error of the whole read, and never a trade's result.** Its code is not `unavailable`, since that code lets settlement call a written-off trade lost.
 - **The key is fetched only once dealers have served the trade.** So a stranger still gets `not_authorized` from a quorum, and a party never asks for the registry.
 - **Only the registry of a proven tip shows that a box is bad.** Otherwise one gateway could stop the office with an old registry, or by sending the code itself. A good box needs no proof, so a late grantee still reads without a quorum.
+
+The first rule went too far. Once nobody had a key, two unreadable trades ended all later billing, even after the authority had written them off ([bug 985](bugs/985-a-lost-audit-key-ended-all-billing.md)).
+A trade is now passed as written off if a proven registry shows both that it is, and that no grant carries its key.
 
 ## What it costs
 
@@ -85,9 +91,11 @@ A client builds the tables of its check anew in each epoch, though the vault key
   On a ledger founded with no key it opens the trades before the first one. With a planted bug that leaves the key out of the third wrap, every trade is saved and read as ever, and only this check fails.
 - The lab's older attacks on the dealers now have the audit keys, so that they test the threshold as strictly as before. The search of every node's disk, log and traffic looks for s too.
 - That thief tries the attacks that its author thought of. It shows that the code does what the specification says, and is no proof of the specification.
+- A planted bug that lets anyone read was no longer caught as a leak: the stranger got the dealers' shares, and opened nothing. The lab still failed the run, under another name. That bug is now planted on a ledger with no audit key.
+  The same masking applies to any check that asks only whether a stranger's read failed, and not why.
 
 ## What is left
 
-- A trade that is split in one epoch and saved in the next has the same secret in both splits. Whoever kept the first split opens it with the old audit key and the vault key.
+- A member splits for the last committee that it has seen. So a gateway that keeps its first split after a change of key can open that with the old audit key and the vault key ([bug 988](bugs/988-a-first-split-for-an-old-audit-key.md)). This was first taken to concern only trades in flight.
 - Every grant carries every key, whatever its range. A grant for a range could carry only the keys of that range, but positions map to epochs only through the blocks, which a holder who signs offline does not have.
 - `sealed dev start` upgrades an older cluster, and sets no audit key on it.
