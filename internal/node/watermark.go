@@ -15,55 +15,59 @@ import (
 // A node's data folder may come back old or empty, and nothing in it would show that. So the node
 // keeps a watermark beside its key, and neither votes nor answers until it is level with that again.
 
-// openWatermark loads the watermark, and compares the data folder with it.
-func (n *node) openWatermark() (err error) {
-	v, past := n.now(), watermark.Mark{Signed: signing.SignedHeight(n.FS, n.engineDir())}
-	if seated := n.keeper.LastSeated(); seated > 0 {
+// A keyKeeper is the keeper of the node's secrets, as far as the watermark needs it.
+type keyKeeper interface {
+	watermark.Keeper
+	LastSeated() uint64
+}
+
+// openWatermark loads the watermark, and brings the files beside it level with the data folder.
+func (n *node) openWatermark(folder watermark.Folder) error {
+	if err := n.loadWatermark(folder, n.keeper); err != nil {
+		return err
+	}
+	v := n.now()
+	return errors.Join(n.backfill.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
+}
+
+// loadWatermark compares the data folder with the watermark, which must lie in the folder in which the keeper has looked for the key.
+func (rp *replica) loadWatermark(folder watermark.Folder, keeper keyKeeper) (err error) {
+	v, past := rp.now(), watermark.Mark{Signed: signing.SignedHeight(rp.FS, rp.engineDir())}
+	if seated := keeper.LastSeated(); seated > 0 {
 		past.Epochs = seated + 1
 	}
 	// The watermark is older than any block or signature, so if it is missing beside one, it was lost.
-	// A new node has its key, so one without it has lost its whole folder, or looks in the wrong one.
-	past.Unsure = v.Tip.Height > 0 || past.Signed > 0 || past.Epochs > 0 || n.keeper.Keyless()
-	n.mark, err = watermark.Open(n.KeyFS, n.KeyFile, n.Genesis.ID(), n.self, past)
+	past.Unsure = v.Tip.Height > 0 || past.Signed > 0 || past.Epochs > 0
+	rp.mark, err = folder.Open(keeper, rp.Genesis.ID(), rp.self, past)
 	if errors.Is(err, watermark.ErrForeign) {
 		return code.BadConfig.Errorf("key: %v; check key, id and genesis in the config, and remove that file only if the node that wrote it will never run again", err)
 	}
 	if err != nil {
 		return err
 	}
-	if err := n.mark.WatchVolume(n.keeper.KeysAreAway); err != nil {
-		return err
-	}
-	// Earlier builds confirmed a watermark that had no key beside it. The true one knows of the node's last seat.
-	if n.keeper.Keyless() && n.mark.Mark().Epochs < past.Epochs {
-		if err := n.mark.Doubt(); err != nil {
-			return err
-		}
-	}
-	n.before = n.mark.Mark()
-	if n.before.Height > v.Tip.Height {
-		n.Log.Warn("the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up",
-			"height", v.Tip.Height, "held", n.before.Height, "decrees", v.Decrees, "decrees_seen", n.before.Decrees)
+	rp.before = rp.mark.Mark()
+	if rp.before.Height > v.Tip.Height {
+		rp.Log.Warn("the data folder lacks blocks that this node has held; it neither votes nor answers until it has caught up",
+			"height", v.Tip.Height, "held", rp.before.Height, "decrees", v.Decrees, "decrees_seen", rp.before.Decrees)
 	}
 	switch {
-	case !n.before.Unsure:
-	case signing.HasConsent(n.FS, n.engineDir(), v.Tip.Height+1):
-		n.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
-		err = n.mark.Confirm(v.Committee.Epoch)
-	case n.keeper.Keyless():
-		n.Log.Error("the key's folder has neither the key nor its watermark, so this node does not vote; "+
-			"mount that volume or correct the config, and restart, or reset the key if both are lost", "key", n.KeyFile)
+	case !rp.before.Unsure:
+	case signing.HasConsent(rp.FS, rp.engineDir(), v.Tip.Height+1):
+		rp.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
+		err = rp.mark.Confirm(v.Committee.Epoch)
+	case rp.mark.StandsIn():
+		rp.Log.Error("the key's folder has neither the key nor its watermark, so this node does not vote; "+
+			"mount that volume or correct the config, and restart, or reset the key if both are lost", "key", rp.KeyFile)
 	default:
-		n.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
-			"file", n.KeyFile+watermark.Suffix)
+		rp.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
+			"file", rp.KeyFile+watermark.Suffix)
 	}
-	return errors.Join(err, n.backfill.noteDebt(), n.keepTip(v, v.block), n.hold(v.State))
+	return err
 }
 
-// confirmWatermark ends the doubt after a lost watermark, for a node that has caught up. One that has no key waits for
-// that. Its true watermark may return, and a vote that this one alone had recorded could then be cast again.
+// confirmWatermark ends the doubt after a lost watermark, for a node that has caught up. A stand-in waits for a key.
 func (fo *follower) confirmWatermark(v *view) error {
-	if !fo.mark.Mark().Unsure || fo.keyless() {
+	if !fo.mark.Mark().Unsure || fo.mark.StandsIn() {
 		return nil
 	}
 	defer fo.changed.raise()

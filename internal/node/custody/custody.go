@@ -453,7 +453,7 @@ func (k *Keeper) saveSpare() error { return disk.Replace(k.FS, k.sparePath(), k.
 func (k *Keeper) mend() error {
 	k.inspectVolumes()
 	mended, err := k.ring.Mend()
-	if err == nil && !k.KeysAreAway() && !k.keyFileIsWhole() {
+	if err == nil && !k.keyFileIsWhole() && !k.KeysAreAway() { // in this order, or a volume that left between the two would get a key beneath it
 		k.unsaved = false
 		mended, err = append(mended, k.Key), keyring.SaveKeyFile(k.KeyFS, k.Key, k.keyFile)
 	}

@@ -13,26 +13,6 @@ import (
 var ErrReturned = errors.New("a watermark has appeared that this run did not start from, as when a volume is mounted late; " +
 	"it is left as it is, so start the node again")
 
-// WatchVolume gives the file a way to tell that its folder is a bare mount point. A mark that was opened there becomes
-// unsure, since the true one lies on the volume. If the volume goes later, the mark is not written anew beneath it.
-func (f *File) WatchVolume(away func() bool) error {
-	return f.change(func(m *Mark) durability {
-		f.away = away
-		if !away() {
-			return unchanged
-		}
-		return m.doubt()
-	})
-}
-
-// Doubt makes the mark unsure, for a node whose other files show that this is not its true watermark.
-func (f *File) Doubt() error { return f.change((*Mark).doubt) }
-
-func (m *Mark) doubt() durability {
-	m.Unsure, m.recorded = true, false
-	return synced
-}
-
 // supersedes reports whether nothing is lost if m is written over found.
 func (m *Mark) supersedes(found *Mark) bool {
 	foundIsFurther := found.Height > m.Height || found.Decrees > m.Decrees || found.Epochs > m.Epochs || found.Signed > m.Signed
@@ -57,9 +37,10 @@ func (f *File) replaceIfDisplaced(m *Mark) error {
 	if !errors.Is(disk.Named(f.fs, f.path, f.file), disk.ErrDisplaced) {
 		return nil
 	}
+	folder := Pin(f.fs, f.path)
 	found, err := read(f.fs, f.path)
 	switch {
-	case f.away != nil && f.away():
+	case f.keeper.KeysAreAway():
 		return nil // the open file is the one that comes back with the volume, so it stays the current one, whatever lies beneath
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrCorrupt):
 	case err != nil:
@@ -68,7 +49,7 @@ func (f *File) replaceIfDisplaced(m *Mark) error {
 		return fmt.Errorf("%s: %w", f.path, ErrReturned)
 	}
 	f.mended = true
-	return f.replace(m)
+	return f.replace(folder, m)
 }
 
 // checkFolder comes before any change to a file beside the watermark. It fails if those files now belong to

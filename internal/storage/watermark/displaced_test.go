@@ -28,6 +28,21 @@ func (d folder) open(fsys disk.FS, past Mark) *File {
 	return f
 }
 
+// bareIf is a Keeper that has its key, and knows whether the volume is away.
+type bareIf struct {
+	keyed
+	away *bool
+}
+
+func (b bareIf) KeysAreAway() bool { return *b.away }
+
+func (d folder) openWatching(away *bool) *File {
+	f, err := Pin(disk.OS, filepath.Join(d.dir, "key")).Open(bareIf{away: away}, digest.Hash{1}, sign.PublicKey{2}, Mark{})
+	must(d.t, err)
+	d.t.Cleanup(f.Close)
+	return f
+}
+
 // used returns a folder whose watermark has had so many of life's changes, and has a file of each kind beside it.
 func used(t *testing.T, changes int) folder {
 	d := folder{t, t.TempDir()}
@@ -126,8 +141,9 @@ func TestAWatermarkThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 // An earlier build may have left a watermark there that it had confirmed.
 func TestAWatermarkInABareMountPointIsUnsure(t *testing.T) {
 	for _, away := range []bool{false, true} {
-		f := folder{t, t.TempDir()}.open(disk.OS, Mark{})
-		must(t, errors.Join(f.SetRecord(3, 7, []byte("record")), f.WatchVolume(func() bool { return away })))
+		d := folder{t, t.TempDir()}
+		must(t, d.open(disk.OS, Mark{}).SetRecord(3, 7, []byte("record")))
+		f := d.openWatching(&away)
 		if _, known := f.Record(3); f.Mark().Unsure != away || known == away {
 			t.Errorf("with the volume away: %v, it is unsure: %v, and knows its record: %v", away, f.Mark().Unsure, known)
 		}
@@ -136,8 +152,7 @@ func TestAWatermarkInABareMountPointIsUnsure(t *testing.T) {
 
 func TestAVolumeThatLeavesARunningNodeReturnsWithEveryVote(t *testing.T) {
 	d, away := folder{t, t.TempDir()}, false
-	f := d.open(disk.OS, Mark{})
-	must(t, f.WatchVolume(func() bool { return away }))
+	f := d.openWatching(&away)
 	volume := folder{t, filepath.Join(t.TempDir(), "detached")}
 	must(t, errors.Join(os.Rename(d.dir, volume.dir), os.Mkdir(d.dir, 0o700)))
 	away = true
@@ -155,8 +170,7 @@ func TestAVolumeThatLeavesARunningNodeUncoversAStandInThatGetsNoVote(t *testing.
 		if damaged {
 			must(t, os.WriteFile(filepath.Join(bare.dir, "key"+Suffix), []byte("junk"), 0o600))
 		}
-		f, standIn := d.open(disk.OS, Mark{}), bare.contents()
-		must(t, f.WatchVolume(func() bool { return away }))
+		f, standIn := d.openWatching(&away), bare.contents()
 		volume := folder{t, filepath.Join(t.TempDir(), "detached")}
 		must(t, errors.Join(os.Rename(d.dir, volume.dir), os.Rename(bare.dir, d.dir)))
 		away = true

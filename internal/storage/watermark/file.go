@@ -84,11 +84,8 @@ func read(fsys disk.FS, path string) (latest Mark, err error) {
 
 // replace durably puts a new file, full of the mark, in place of any old one. A sync of the old file
 // would not do: after a failed sync, the kernel may go on serving pages that it has given up writing.
-func (f *File) replace(m *Mark) error {
-	if err := disk.WriteAnew(f.fs, f.path, encode(m, pages*pageSize)); err != nil {
-		return err
-	}
-	file, err := f.fs.OpenReadWrite(f.path, disk.Category)
+func (f *File) replace(in Folder, m *Mark) error {
+	file, err := in.writeAnew(f.path, encode(m, pages*pageSize))
 	if err != nil {
 		return err
 	}

@@ -64,10 +64,11 @@ func (m *Mark) Code(c *wire.Codec) {
 // A File is a node's watermark. Its methods are safe for concurrent use. Unless its comment
 // says otherwise, a change is durable when the method returns. After an error, every change fails.
 type File struct {
-	fs   disk.FS
-	path string
-	mark atomic.Pointer[Mark]
-	owes atomic.Bool
+	fs     disk.FS
+	path   string
+	keeper Keeper
+	mark   atomic.Pointer[Mark]
+	owes   atomic.Bool
 
 	opened atomic.Pointer[disk.File] // file, for those who do not hold mu
 
@@ -79,23 +80,30 @@ type File struct {
 	slot   int  // the one that was last synced
 	mended bool // since Mend last said so
 	broken error
-	away   func() bool // see WatchVolume
 }
 
-// Open loads the watermark beside a key file, and writes it anew, which mends any damage.
+// Open is [Folder.Open] for a caller that knows the key to lie in that folder.
+func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey, past Mark) (*File, error) {
+	return Pin(fsys, keyFile).Open(keyed{}, ledger, node, past)
+}
+
+// Open loads the watermark beside the key file, and writes it anew, which mends any damage. One that may be a
+// stand-in becomes unsure. The keeper must have looked for the key since the folder was pinned.
 //
 // It also gives the watermark an owner that builds with the CometBFT engine take for another node. They
 // would take a new format for damage, and write over it.
 //
 // If it is lost or there is none yet, Open begins one from past, which is what the other files of the
 // node show. past must be unsure if they show that the node has run before.
-func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey, past Mark) (*File, error) {
-	f, owner := &File{fs: fsys, path: keyFile + Suffix}, ownerOf(digest.FencedWatermark, ledger, node)
+func (d Folder) Open(keeper Keeper, ledger digest.Hash, node sign.PublicKey, past Mark) (*File, error) {
+	f, owner := &File{fs: d.fs, path: d.keyFile + Suffix, keeper: keeper}, ownerOf(digest.FencedWatermark, ledger, node)
 	f.spares, f.tip = [2]*blockFile{f.blockFile("locked-0"), f.blockFile("locked-1")}, f.blockFile("tip")
-	m, err := read(fsys, f.path)
+	seen := f.look()
+	seen.epochs = past.Epochs
+	m, err := read(f.fs, f.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		m = past
+		m, seen.begun = past, true
 	case errors.Is(err, disk.ErrCorrupt):
 		m = past
 		m.Unsure = true
@@ -107,14 +115,17 @@ func Open(fsys disk.FS, keyFile string, ledger digest.Hash, node sign.PublicKey,
 	case m.owner != owner && m.used():
 		return nil, fmt.Errorf("%s: %w", f.path, ErrForeign)
 	case m.owner != owner: // a start with the wrong settings left it, and did nothing else
-		m = past
+		m, seen.begun = past, true
+	}
+	if m.standsIn(seen) {
+		m.Unsure, m.recorded = true, false
 	}
 	m.owner = owner
 	f.mark.Store(&m)
 	if err := f.loadDebt(); err != nil {
 		return nil, err
 	}
-	if err := f.replace(&m); err != nil {
+	if err := f.replace(d, &m); err != nil {
 		return nil, err
 	}
 	return f, nil
