@@ -82,6 +82,8 @@ The idle figure is scaled from three minutes of a real `inbox --follow`, with 52
 The largest part, 1.2 MB, is TCP's probes on the connection to the gateway that proved the tip, if that stays open all day.
 
 The first run with a site cut off reported 402 missed trades. The fault was the lab's: its limit on opening a watch was applied to later news too, so a watcher that was catching up dropped what it had been given.
+The first run with 40,000 watches on one machine ran out of ports, so each part of the load now dials from a loopback address of its own. They then opened in 68 s on three cores,
+and all 161 deals of a short load were heard, with a p99 of 179 ms after the block.
 
 ## What an independent tester broke
 

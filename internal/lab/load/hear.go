@@ -105,9 +105,7 @@ func (l *Load) officesOf(w *watcher) *office.Client {
 	contacts[home].Priority = 0
 	dial := l.dialFrom(home)
 	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		dial = l.dialOffice
 	}
 	c := office.New(l.members[w.Member], contacts[0], contacts[1:]...)
 	c.Dial = func(ctx context.Context, address string) (net.Conn, error) {

@@ -3,6 +3,9 @@ package load
 import (
 	"context"
 	"net"
+	"net/netip"
+	"runtime"
+	"syscall"
 	"time"
 
 	"tidewater.example/sealed/internal/lab/cable"
@@ -27,6 +30,20 @@ func (l *Load) dialFrom(site int) func(context.Context, string) (net.Conn, error
 		return nil
 	}
 	return l.links[site].Dial
+}
+
+// dialOffice connects by plain TCP. Linux has some 28,000 ports for the connections from one address to another, which is
+// too few for the grid's watches. So on its loopback each part of the load dials from an address of its own.
+func (l *Load) dialOffice(ctx context.Context, address string) (net.Conn, error) {
+	var d net.Dialer
+	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().Is4() && to.Addr().IsLoopback() && runtime.GOOS == "linux" {
+		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(l.Part), 1)}
+		d.Control = func(_, _ string, c syscall.RawConn) error {
+			const bindAddressNoPort = 24 // or binding would take the port from every other address too
+			return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, bindAddressNoPort, 1) })
+		}
+	}
+	return d.DialContext(ctx, "tcp", address)
 }
 
 type uncountedKey struct{}
