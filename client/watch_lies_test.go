@@ -191,6 +191,26 @@ func TestOnlyItsCallerHasAWatchReadThroughAGateway(t *testing.T) {
 	}
 }
 
+func TestAnOfficeCannotHaveAWatchCheckOneTradeAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	unproved := *withRecord(g.records()[0], func(r *officeapi.Record) { r.Proof = nil })[3].(*officeapi.Record)
+	returned, amended := unproved, officeapi.Amended{Record: unproved}
+	returned.Returned, amended.EndedBy = true, 1
+	for _, frame := range (frames{&returned, &amended}) {
+		contact := g.scriptedOffice(0, func(*officeapi.Watch) frames {
+			return append(slices.Repeat(frames{frame}, 20), &officeapi.Pong{Position: 1})
+		})
+		m, calls := g.counted(readtest.Counterparty)
+		w := office.New(m, contact).Watch(office.Cursor{})
+		w.ReadExpired = true
+		if h := hearUntil(t, w, current); h.err != nil || calls.Load() >= 20 {
+			t.Errorf("20 copies of one %T cost %d calls to gateways, and give %v", frame, calls.Load(), h.err)
+		}
+	}
+}
+
 func TestAWatchTakesNoTimeFromTheFutureNorACursorPastTheEnd(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)

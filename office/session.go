@@ -46,8 +46,15 @@ type session struct {
 	leaveFrom    time.Time // before which a stale office is borne with
 	block, batch []byte    // the last of each
 	unverified   []pushed
+	revisited    map[revisit]bool
 	items        []*Item // verified, and not yet given
 	gap          Gap     // likewise
+}
+
+// A revisit is a trade that has come out of order. A session checks each once, since a check can take calls to a gateway.
+type revisit struct {
+	position uint64
+	amended  bool
 }
 
 // A pushed is a record with the whole of its proof.
@@ -280,6 +287,13 @@ func (s *session) takeRecord(r *officeapi.Record, amended bool) {
 	if behind && len(r.Proof) == 0 && !s.watch.ReadExpired {
 		s.gap.Returned = append(s.gap.Returned, r.Position)
 		return
+	}
+	if behind {
+		key := revisit{r.Position, amended}
+		if s.revisited[key] {
+			return
+		}
+		s.revisited[key] = true
 	}
 	s.unverified = append(s.unverified, pushed{r, push.Proof{Block: s.block, Batch: s.batch, Trade: r.Proof}, amended})
 }

@@ -81,7 +81,7 @@ func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
 		}
 		offices := newFailover(len(w.client.contacts))
 		for {
-			s := &session{watch: w, office: w.client.contacts[offices.office()], lastResort: offices.untried == 0}
+			s := &session{watch: w, office: w.client.contacts[offices.office()], lastResort: offices.untried == 0, revisited: make(map[revisit]bool)}
 			stopped := s.run(ctx, func(n *News) bool { return yield(n, nil) })
 			if stopped {
 				return

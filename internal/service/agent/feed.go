@@ -99,6 +99,7 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 	}
 	if !p.More {
 		p.Cursor, p.Time = f.latest.Cursor.Position, f.latest.Time
+		p.More = !f.latest.Current
 	}
 	news = len(p.Items) > 0 || !lapse.IsZero() && !p.Time.Before(lapse)
 	for position, toldAt := range f.returned {

@@ -46,6 +46,18 @@ func TestAPagesTimeCoversNoTradeAfterItsCursor(t *testing.T) {
 	}
 }
 
+func TestAPageSaysThatMoreFollowUntilTheWatchHasCaughtUp(t *testing.T) {
+	f, early := newFeed(office.Cursor{}), newsAt(2, pushed(2, deal.KindDeal, 1))
+	early.Current = false
+	f.take(early)
+	first, _ := f.page(0, 9, time.Time{})
+	f.take(newsAt(5, pushed(4, deal.KindDeal, 2)))
+	last, _ := f.page(first.Cursor, 9, time.Time{})
+	if !first.More || first.Cursor != 2 || last.More || last.Cursor != 5 {
+		t.Errorf("the pages are %+v and %+v", first, last)
+	}
+}
+
 func TestAFeedDropsOnlyWhatIsAcknowledgedAndOnlyForRoom(t *testing.T) {
 	f := newFeed(office.Cursor{})
 	for position := range uint64(maxFeedItems + 10) {
