@@ -686,6 +686,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [974](974-a-lost-trade-stopped-a-watch.md) | One lost trade stopped a member's watch for good | fixed |
 | [975](975-an-office-could-flood-the-gateways.md) | An office could have its watchers flood the gateways | fixed |
 | [976](976-frames-that-say-nothing-kept-a-watch.md) | Frames that said nothing kept a watch from failing over | fixed |
+| [977](977-a-repeated-trade-was-checked-each-time.md) | An office could have one trade checked again and again | fixed |
+| [978](978-a-short-page-said-that-no-more-follow.md) | A short page of the agent's said that no more trades follow | fixed |
 | [985](985-a-lost-audit-key-ended-all-billing.md) | A lost audit key ended all later billing | fixed |
 | [986](986-a-proposal-could-divert-the-audit-key.md) | Whoever wrote a proposal could get the audit key unseen | fixed |
 | [987](987-a-stolen-audit-key-could-be-set-again.md) | A proposal could bring back a stolen audit key | fixed |
