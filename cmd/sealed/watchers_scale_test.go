@@ -9,12 +9,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +23,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/lab/meter"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/service/books/markettest"
@@ -56,17 +55,11 @@ func TestAnOfficesWatchersAtScale(t *testing.T) {
 
 // usage returns the CPU time and the memory of all the office's processes, with shared pages counted once.
 func (l *watchedLedger) usage() (cpu time.Duration, kilobytes int) {
-	pids := []string{fmt.Sprint(l.PID(l.office))}
-	threads, _ := filepath.Glob("/proc/" + pids[0] + "/task/*/children")
-	for _, thread := range threads {
-		children, _ := os.ReadFile(thread)
-		pids = append(pids, strings.Fields(string(children))...)
-	}
-	for _, text := range pids {
-		pid, _ := strconv.Atoi(text)
+	first := l.PID(l.office)
+	for _, pid := range append(meter.Children(first), first) {
 		var spent unix.Timespec
 		check(l.t, unix.ClockGettime(int32(^pid<<3|2), &spent)) // the process's own clock
-		maps, err := os.ReadFile("/proc/" + text + "/smaps_rollup")
+		maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
 		check(l.t, err)
 		share, _ := strconv.Atoi(string(regexp.MustCompile(`Pss:\s+(\d+)`).FindSubmatch(maps)[1]))
 		cpu, kilobytes = cpu+time.Duration(spent.Nano()), kilobytes+share

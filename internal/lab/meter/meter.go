@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -93,6 +95,11 @@ func (m *meter) sample() {
 		role := string(p.Role(sitting))
 		m.countSent(p.Name, role, puppet.Strings(m.cluster.ConfigPath(p)).Sent())
 		running := m.read(p.Name, role, m.cluster.PID(p))
+		if running && p.IsOffice() {
+			for _, worker := range Children(m.cluster.PID(p)) {
+				m.read(fmt.Sprint(p.Name, "'s worker ", worker), role, worker)
+			}
+		}
 		if !running || !p.IsGateway() {
 			continue
 		}
@@ -157,6 +164,20 @@ func (m *meter) countFiles(name, role string, proc procfs.Proc) {
 	if err == nil && uint64(open+nearLimit) >= limits.OpenFiles && !slices.Contains(m.usage.OutOfFiles, name) {
 		m.usage.OutOfFiles = append(m.usage.OutOfFiles, name)
 	}
+}
+
+// Children returns the processes that one has started, such as an office's workers.
+func Children(pid int) (children []int) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, thread := range threads {
+		list, _ := os.ReadFile(thread) // the thread may have ended
+		for field := range strings.FieldsSeq(string(list)) {
+			if child, err := strconv.Atoi(field); err == nil {
+				children = append(children, child)
+			}
+		}
+	}
+	return children
 }
 
 // read reports whether the process is there.
