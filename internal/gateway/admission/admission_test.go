@@ -11,12 +11,21 @@ func newLimiter(places int) *Limiter {
 	return r
 }
 
-// The rates are near what MaxBatches full batches, or slowInFlight, can carry at each latency.
+// MaxBatches full batches are 20,480 trades a second at 300 ms, and 5,120 at 1.2 s. A gateway that has just
+// started takes a few trips to learn that, so it is given the highest rates only after a ramp of ten seconds.
 func TestNothingIsShedWithinCapacity(t *testing.T) {
 	t.Parallel()
-	for latency, rate := range map[time.Duration]int{100 * time.Millisecond: 20_000, 300 * time.Millisecond: 12_000, 1200 * time.Millisecond: 2000} {
-		if r := newModel(rate*21/20, latency).run(rate, time.Minute); r.shed > 0 {
-			t.Errorf("with a latency of %v, %d trades were shed", latency, r.shed)
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		latency    time.Duration
+		rate, ramp int
+	}{{100 * ms, 20_000, 0}, {300 * ms, 18_000, 0}, {300 * ms, 20_000, 10}, {1200 * ms, 2000, 0}, {1200 * ms, 4000, 10}, {1500 * ms, 3000, 10}} {
+		m, shed := newModel(c.rate*21/20, c.latency), 0
+		for second := range c.ramp {
+			shed += m.run(c.rate*(second+1)/c.ramp, time.Second).shed
+		}
+		if shed += m.run(c.rate, time.Minute).shed; shed > 0 {
+			t.Errorf("%+v: %d trades were shed", c, shed)
 		}
 	}
 }
@@ -46,8 +55,12 @@ func TestABurstIsTakenWholeOnceOverloadHasPassed(t *testing.T) {
 
 func TestTheWindowClosesInAStallAndOpensAfterIt(t *testing.T) {
 	m := newModel(0, 400*time.Millisecond)
-	if m.run(100, 10*time.Second); m.inFlight > firstInFlight || m.limiter.Places() > MaxWindow {
-		t.Errorf("%d places in flight in a stall", m.inFlight)
+	if r := m.run(100, time.Minute); r.mostUnsaved > 100*12 {
+		t.Errorf("%d trades were kept in a stall, so some waited for over 12 s", r.mostUnsaved)
+	}
+	m = newModel(0, 400*time.Millisecond)
+	if r := m.run(5000, 10*time.Second); r.mostInFlight > firstInFlight || r.mostUnsaved > 5000*9/4 || m.limiter.Places() > 2*firstInFlight {
+		t.Errorf("%d places in a stall: %+v", m.limiter.Places(), r)
 	}
 	m.capacity = 10_000
 	m.run(5000, 3*time.Second)
@@ -122,8 +135,8 @@ func TestTheWindowFollowsALinkThatLosesMostOfItsRate(t *testing.T) {
 	m := newModel(1000, 50*time.Millisecond)
 	m.run(700, 10*time.Second)
 	m.capacity = 100
-	if onset := m.run(700, 15*time.Second); onset.mostInFlight > 700 {
-		t.Errorf("%d trades were sent on at once", onset.mostInFlight)
+	if onset := m.run(700, 15*time.Second); onset.mostInFlight > 700/2 || onset.mostUnsaved > 2*700 || onset.worstDelay > 7*time.Second {
+		t.Errorf("before the window closed: %+v", onset)
 	}
 	if r := m.run(700, 30*time.Second); r.saved < 30*95 || r.worstDelay > Patience*5/4 {
 		t.Errorf("in the dip: %+v", r)
@@ -223,7 +236,7 @@ func TestAQuietGatewayStillMeetsAnOverload(t *testing.T) {
 	for _, rate := range []int{200, 5000} {
 		m := newModel(100, 50*time.Millisecond)
 		m.run(0, 10*time.Second)
-		if r := m.run(rate, 10*time.Second); r.mostInFlight > 500 || r.shed == 0 {
+		if r := m.run(rate, 10*time.Second); r.mostInFlight > firstInFlight || r.mostUnsaved > 3*rate || r.worstDelay > 10*time.Second {
 			t.Errorf("at %d a second, %+v", rate, r)
 		}
 	}

@@ -236,6 +236,17 @@ func TestBatchesFollowTheLoad(t *testing.T) {
 	}
 }
 
+// The sim's pipelines otherwise know their dealers already.
+func TestANewPipelineOpensWithinAFewTrips(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	s.p.answers = nil
+	s.load(20_000, 2*time.Second)
+	s.run()
+	if len(s.waits) != s.trades || len(s.batches) > 40+2*admission.MaxBatches || slices.Max(s.waits) > 400*time.Millisecond {
+		t.Errorf("%d of %d trades were saved in %d batches, after up to %v", len(s.waits), s.trades, len(s.batches), slices.Max(s.waits))
+	}
+}
+
 func TestSilentDealersGetABoundedNumberOfBatches(t *testing.T) {
 	s := newSim(t, sharetest.New(t, 7), 1)
 	s.answer = func(int) (time.Duration, bool) { return -1, false }
@@ -340,8 +351,8 @@ func TestDealersThatAreBehindGetFewerBatches(t *testing.T) {
 		return wait, true
 	}
 	s.load(2000, 20*time.Second)
-	if s.run(); worst == 0 || worst > 4*time.Second || len(s.batches) < 20 {
-		t.Errorf("%d batches, of which one waited %v at the dealers", len(s.batches), worst)
+	if s.run(); worst == 0 || worst > 4*time.Second || len(s.batches) < 20 || len(s.waits) < 20*batch.MaxTrades {
+		t.Errorf("%d trades were saved in %d batches, of which one waited %v at the dealers", len(s.waits), len(s.batches), worst)
 	}
 }
 
