@@ -17,3 +17,5 @@
 **At 4e1e7339** `cpu` had 69% of 2,771 a second, in one run. Two other clusters were starting beside it for its first ten seconds or so. The other eleven scenes passed.
 
 **At 8275169f** `TestOverload` had 78% in one run, and `cpu` 42 and 49% of over 4,000 a second. The build before had 71%, and 41 and 42%. [The journal](../start-of-a-flood.md) accounts for the core's time. The stall of settlement became [bug 259](259-a-settlement-that-starts-in-a-flood-stalls.md).
+
+**With [the gateway's own queue](../own-queue.md)** `cpu` had 77% of 1,585 a second, in one run of 30 s on a busy machine. The rule does not reach this bug's cause, which is the gateway's own CPU.

@@ -9,6 +9,9 @@
 **Cause.** A trade counts only under the roster that its split names, so a change ends every trade in flight, and the links have carried those for nothing. When an overload begins, a gateway lets in several seconds of work, and the newcomers' downloads lengthen that queue.
 [scenes-with-no-roster](../scenes-with-no-roster.md#which-part-costs-what) has each part's share.
 
-**Not built.** The loss is the work in flight, so the cure is to keep that short in an overload, which is a change of the gateway's admission. A gateway could also deal less once a roster has been delivered to it, since the decree follows.
+**Made smaller.** A gateway now [keeps about half a second in flight](../own-queue.md#real-processes) on a narrow link. At half the scene's size, the worst 10 s went from 42% to between 70 and 80%, with the link busy nearly throughout.
+What is left is the work in flight at each change, the refusals and downloads that follow it, and the work in flight when the 10 s end. The whole scene's clients need more than eight cores, and it was not measured with them.
+
+**Not built.** A gateway could hold its answer to an uploaded roster until its batches have been acknowledged, since the decree follows. That would idle the link for about as long as it saves.
 
 **Tests.** `TestAChangeOfRosterWastesNoTradeThatWasDealt` is expected to fail. The scene keeps its limit, and fails `make test-collapse`. `make test` expects that miss, and requires that saving has recovered after it.
