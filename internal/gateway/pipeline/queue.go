@@ -17,6 +17,8 @@ const (
 	maxUnordered = 48
 	// Dealers may have lost all those unordered batches, and then order none. So one more goes this often, to find out.
 	probeGap = 5 * time.Second
+	// backlogsInRoom is how many members' backlogs fit in a window that has just closed. Rations allow one member about as much.
+	backlogsInRoom = 4
 )
 
 // A cut is a batch from the moment at which its trades leave the queue.
@@ -40,6 +42,7 @@ func (p *Pipeline[T]) Admission() admission.Decision { return p.decision }
 
 // serveQueue cuts the batches that are due, and refuses the trades that have waited too long.
 func (p *Pipeline[T]) serveQueue(unordered int, now time.Time) {
+	wasFull := p.decision.Full
 	for {
 		facts := p.facts(unordered, now)
 		p.answers, p.listedAcks = nil, nil
@@ -53,12 +56,30 @@ func (p *Pipeline[T]) serveQueue(unordered int, now time.Time) {
 		}
 		p.cut(p.decision, now)
 	}
+	if p.decision.Full && !wasFull && p.waiting > p.decision.Room {
+		p.trimBacklogs(p.decision.Room / backlogsInRoom)
+	}
 	if wake := p.decision.Wake; !wake.IsZero() {
 		p.due(wake, now)
 	}
 	for wait := p.decision.LongestWait; len(p.queue) > 0 && p.due(p.queue[0].arrived.Add(wait), now); {
 		p.fail(p.takeFirst(1)[0].Ticket, code.Overloaded.Errorf("it waited %v for a place in a batch", wait))
 	}
+}
+
+// trimBacklogs refuses each member's newest trades beyond so many places. While the window is open one member can queue
+// many times what a closed one holds, and everybody else would be refused until that backlog had gone.
+func (p *Pipeline[T]) trimBacklogs(most int) {
+	queued := make(map[sign.PublicKey]int)
+	p.queue = slices.DeleteFunc(p.queue, func(t Trade[T]) bool {
+		if queued[t.Member] < most {
+			queued[t.Member] += t.places()
+			return false
+		}
+		p.waiting -= t.places()
+		p.fail(t.Ticket, code.Overloaded.Errorf("its member has more trades waiting than a full gateway takes"))
+		return true
+	})
 }
 
 func (p *Pipeline[T]) facts(unordered int, now time.Time) admission.Facts {
