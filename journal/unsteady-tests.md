@@ -124,3 +124,21 @@ The rig's gateways now dial nothing unless the test gives them sockets. `GODEBUG
 `tools/jitter` puts a pause before each lock, store, send, close and log line, and at the start of each goroutine. The pause stops the thread and does not sleep by Go's clock, so it also works in simulated time and under a mutex.
 Each place pauses at most twice a second. We did not try a fixed chance for each passage, since that would spend all the time in hot loops.
 `make test` does not use it, because its failures come by chance too, and they are for a developer to trace.
+
+With the rig mended, the pauses found no second test that depends on lucky timing. The packages of the SDK, the gateway, the node, the office and the commands each had between one and fifty runs. So many runs find a test that fails one time in ten only in the quicker packages.
+The stored ledgers also open with the programs' clock 40 days ahead, so none of their tests waits to expire within that time.
+
+## A full disk that was given room back
+
+`TestHandoversDoNotUseUpTheLastOfTheRoom` failed once, because nodes free an old epoch's files and may then rightly vote. Its first repair set every disk to 6% free again before the loss of power.
+That also enlarged the disk of a node that had used its room up, which is the fault that the test looks for. A disk is now only ever made smaller there, and twenty runs passed.
+
+## A second reading of the gateway's own queue
+
+[That redesign](own-queue.md) changed its tests along with the code. A second reader had the old rates put back, with bounds on how many trades are let in and how long they wait. Three bounds stay looser, as costs of the design.
+
+| Bound | Before | Now |
+|---|---|---|
+| The longest wait of a batch at dealers that take a second over each | 2 s | 4 s |
+| Trades held when a link loses nine tenths of its rate, at 700 a second | 700 | 1,400, of which 350 are in flight |
+| Trades held when a quiet gateway meets an overload | A second's, or 500 | Three seconds', of which 384 are in flight |
