@@ -78,7 +78,8 @@ A member of a silent office waits out `office.Client.Wait`, which is 30 s, befor
 
 ## On an idle machine
 
-[The manual](../docs/performance.md#whole-deals) has the waits. These are the same runs' microseconds of CPU for a deal, three of each, on 32 cores without IFMA.
+Each load ran three times, on 32 cores without IFMA. 500 deals a second among 400 polling controllers had a worst p99 of 0.28 to 0.42 s to the receipt and 1.44 to 1.51 s to hearing, with 6.9 calls each.
+2,000 a second among 4,000, with no hearing, had 0.39 to 0.84 s, and 1.01 to 1.02 calls. These are the microseconds of CPU for a deal.
 
 | | Dealers | Gateways | Clients | Office |
 |---|---|---|---|---|
