@@ -82,3 +82,8 @@ be skipped.
 
 `TestStatusDoesNotSayYesThroughAPartition` has timed out in two whole runs. In the second, `sealed status` heard no node before the partition began, and the commands' tests took half as much CPU again as usual.
 The cause was [measured later](unsteady-tests.md): its nodes live in the test's own process, beside a dozen other clusters. It now runs alone, and on 32 cores the commands' packages take turns. No limit or assertion changed. Nobody else has checked this change.
+
+## The store's tests run on beside the other packages
+
+The store's raced tests took 667 s in one whole run and 971 s in a later one, with no change to that package. In the second, the next stage waited for about five minutes while they used a few cores, and the run passed 40 minutes.
+The other packages now start as soon as the commands' tests end. No test changed.
