@@ -35,7 +35,10 @@ A delay cannot by itself tell a queue from a slow path. The limit therefore trea
 | A window of 8,192 there | 6,545 to 7,762, in six | |
 | That, and a refused member waits half a trip | 5,482 to 8,386, in six | Kept, though the gain is within the noise |
 | A window of 16,384 | 7,168 to 8,865 in six, and then 6,144 in three of five. A quiet member's median wait rose from 11 to 13 s | Kept |
-| The fixed delay drifts up with prompt answers | It helped one case of the model, and hurt five | Undone |
+| That, and full batches leave a quarter of a trip apart | 6,144 to 9,216 in ten, with a mean of 7,654 against 7,570 | Not kept, since it shows no gain |
+| The fixed delay drifts up with prompt answers | It helped one case of the model, and broke another test | Undone |
+
+**The crawl's limit of 6,200 is still missed in about one run of four,** each time with exactly six full batches in its 20 s.
 
 The wrong guess behind the rows on refusing was that a refusal is harmless once batches are full. On a slow path it costs the member several trips.
 
