@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
@@ -98,7 +98,7 @@ func TestFailover(t *testing.T) {
 }
 
 func TestTheSlowestFailoverTakesUnder75Seconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		member, office := net.Pipe()
 		defer member.Close()
 		go func() {
@@ -119,7 +119,7 @@ func TestTheSlowestFailoverTakesUnder75Seconds(t *testing.T) {
 }
 
 func TestAPingCarriesADeadlineOnlyOnceItIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		member, office := net.Pipe()
 		defer member.Close()
 		ctx, cancel := context.WithCancel(t.Context())
