@@ -252,6 +252,15 @@ func TestAKeyThatIsRetiredLosesItsWatchWhetherOrNotATradeFollows(t *testing.T) {
 	eve.expect("unknown_member")
 }
 
+// recoverAt returns once an office has posted its written-off trades.
+func (g *grid) recoverAt(o *streamingOffice) {
+	settlement := office.New(g.member(settlementSeed), office.Contact{Address: o.address})
+	for ctx, err := within(g.t, ample), error(client.ErrWrittenOff); errors.Is(err, client.ErrWrittenOff) || errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil; {
+		_, err = settlement.Statement(ctx, someDay, nil) // which has the office try again
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 func TestAWatcherIsSentATradeThatReturnsBehindItsCursorByAnyOffice(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)
@@ -270,11 +279,7 @@ func TestAWatcherIsSentATradeThatReturnsBehindItsCursorByAnyOffice(t *testing.T)
 
 	g.bad.set(vice{})
 	g.good.set(vice{})
-	settlement := office.New(g.member(settlementSeed), office.Contact{Address: late.address})
-	for ctx, err := within(t, ample), error(client.ErrWrittenOff); errors.Is(err, client.ErrWrittenOff) || errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil; {
-		_, err = settlement.Statement(ctx, someDay, nil) // which has the office try again
-		time.Sleep(50 * time.Millisecond)
-	}
+	g.recoverAt(late)
 	bob.expect("1 returned")
 	late.watch(readtest.Counterparty, officeapi.Watch{After: 1}).expect("1 returned")
 	g.Trade(1, 100)

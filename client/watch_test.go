@@ -234,6 +234,51 @@ func TestAWatchGoesPastItsOwnOldTradeThatIsLost(t *testing.T) {
 	}
 }
 
+func TestAWatchLearnsThatAVoidIsWholeWhenItsOtherHalfReturns(t *testing.T) {
+	t.Parallel()
+	t.Run("only that half is written off", func(t *testing.T) { returnHalfOfAVoid(t, 3) })
+	t.Run("both are", func(t *testing.T) { returnHalfOfAVoid(t, 2) })
+}
+
+// returnHalfOfAVoid has an office lack the void at position 3, and then recover it. The write-off names the trades from firstLost on.
+func returnHalfOfAVoid(t *testing.T, firstLost uint64) {
+	t.Parallel()
+	g := newMarket(t)
+	void, err := deal.VoidBody(&g.accept(g.propose()).Terms, "stolen key")
+	g.must(err)
+	o := g.streamingOffice(sqlite(t))
+	o.start()
+	_, err = g.member(settlementSeed).Submit(within(t, ample), counterparty, void)
+	g.must(err)
+	contact := office.Contact{Address: o.address}
+	follow(t, office.New(g.member(2), contact).Watch(office.Cursor{})).through(2)
+	o.stop()
+
+	_, err = g.member(settlementSeed).Submit(within(t, ample), addressOf(1), void)
+	g.must(err)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: firstLost, Last: 3}}})
+	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
+	g.bad.set(hiding)
+	g.good.set(hiding)
+	o.start()
+	contact.Address = o.address
+	live := follow(t, office.New(g.member(2), contact).Watch(office.Cursor{Position: 2}))
+	if items := live.through(3).items; slices.ContainsFunc(items, func(item *office.Item) bool { return item.Ending() > 0 }) {
+		t.Fatalf("while the other half is lost the watch gives %v", items)
+	}
+
+	g.bad.set(vice{})
+	g.good.set(vice{})
+	g.recoverAt(o)
+	g.Trade(1, 100)
+	away := follow(t, office.New(g.member(2), contact).Watch(office.Cursor{Position: 3}))
+	for name, f := range map[string]follower{"an open watch": live, "a new watch": away} {
+		if items := f.through(4).items; !slices.ContainsFunc(items, func(item *office.Item) bool { return item.Position == 2 && item.Ending() == 3 }) {
+			t.Errorf("%s gives %d items, and none says that the void is whole", name, len(items))
+		}
+	}
+}
+
 func TestAWatchLearnsThatAVoidIsWhole(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)

@@ -16,10 +16,11 @@ The runs on real processes had 4 dealers among 8 nodes, on three shared cores. E
 | [976](bugs/976-frames-that-say-nothing-kept-a-watch.md) | A scripted office sent only parts of proofs. | It had neither news nor an outage. |
 | [977](bugs/977-a-repeated-trade-was-checked-each-time.md) | A scripted office repeated one old trade. | It called the gateways 120 times a second, also after 975 was fixed. |
 | [978](bugs/978-a-short-page-said-that-no-more-follow.md) | The agent was asked while its watch caught up. | The page said that no more trades follow. |
+| [979](bugs/979-a-returned-void-told-one-party.md) | Half of a void was written off, and returned. | The other party was never told that the deal had ended, also after 972 was fixed. |
 
 The builders fixed the first seven, and the tester ran each attack again on the fix.
 
-None of the nine was in the stream's order or in its proofs. Three came from turning a call into a connection. A call proves the office's key, sees the present state of a deal, and ends, so
+None of the ten was in the stream's order or in its proofs. Three came from turning a call into a connection. A call proves the office's key, sees the present state of a deal, and ends, so
 it needed no rule for a key that changes, for a void that becomes whole, or for a peer that keeps talking. Whoever keeps another call open should ask what its repetition used to check.
 
 ## What held
@@ -48,7 +49,6 @@ it needed no rule for a key that changes, for a void that becomes whole, or for 
 - **A written-off acceptance looks like a lapse** at an office that never read it. [The guide](../docs/billing.md#hear-of-deals) says so.
 - **A false pong can put a stored cursor past the ledger's end,** by reading. Every office then refuses it, and the member must start from its last trade's position.
 - **An office can keep a watch without news** by repeating a returned record. It gains nothing over sending false pongs.
-- **A void that returns from a write-off amends nothing,** by reading, so the other party of an open watch is not told that the void is now whole.
 - **A worker that hangs is ended only once its socket is full,** by reading. Until then it is handed watchers while it has room, and they time out.
 - **One SIGTERM does not end a follower whose pipe is full.** A second one does.
 

@@ -55,7 +55,7 @@ type Item struct {
 	Links
 
 	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
-	// The office that passed it may have lacked it, or else this is a repeat.
+	// The office that passed it may have lacked it, or else this is a repeat. It is also set for a void whose other half is such a trade.
 	Returned bool `json:"returned,omitzero"`
 	// Amended is set by a watch for a void that comes again, with EndedBy, because the void to the other party has now ended its deal.
 	Amended bool `json:"amended,omitzero"`

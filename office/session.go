@@ -53,8 +53,8 @@ type session struct {
 
 // A revisit is a trade that has come out of order. A session checks each once, since a check can take calls to a gateway.
 type revisit struct {
-	position uint64
-	amended  bool
+	position       uint64
+	amended, ended bool
 }
 
 // A pushed is a record with the whole of its proof.
@@ -289,7 +289,7 @@ func (s *session) takeRecord(r *officeapi.Record, amended bool) {
 		return
 	}
 	if behind {
-		key := revisit{r.Position, amended}
+		key := revisit{r.Position, amended, r.EndedBy > 0}
 		if s.revisited[key] {
 			return
 		}

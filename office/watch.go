@@ -119,7 +119,7 @@ type progress struct {
 	position uint64          // by an office's word
 	proven   uint64          // the position of the last trade that was given, or else the one that the caller gave
 	time     time.Time       // see News.Time
-	returned map[uint64]bool // the positions of the Returned trades that were given
+	returned map[uint64]bool // by the position of each Returned trade that was given, whether it ended its deal
 }
 
 func (p *progress) news(office Contact) *News {
@@ -164,22 +164,25 @@ func (p *progress) holdAgainst(end uint64) error {
 	return nil
 }
 
-// admit reports whether a verified item is to be given, and notes it. One watch gives a trade as Returned at most once.
+// admit reports whether a verified item is to be given, and notes it. One watch gives a trade as Returned at most once,
+// and a void once more if it has since become whole.
 func (p *progress) admit(item *Item) bool {
 	if item.Amended {
 		p.reach(item.Place(), item.Time)
 		return true
 	}
-	given := p.returned[item.Position]
+	ended, given := p.returned[item.Position]
 	if !item.Returned {
 		p.proven = item.Position
 		p.reach(item.Position, item.Time)
-	} else if p.returned == nil {
-		p.returned = map[uint64]bool{item.Position: true}
-	} else {
-		p.returned[item.Position] = true
+		return !given
 	}
-	return !given
+	if p.returned == nil {
+		p.returned = make(map[uint64]bool)
+	}
+	ends := item.Ending() > 0
+	p.returned[item.Position] = ended || ends
+	return !given || ends && !ended
 }
 
 // sleep waits for d, and reports whether the context is still live then.

@@ -54,6 +54,8 @@ func (f *feed) take(news *office.News) {
 		i := f.indexAfter(item.Place())
 		if held := i > 0 && f.items[i-1].Place() == item.Place(); item.Place() > f.base && !held {
 			f.items, f.bytes = slices.Insert(f.items, i, item), f.bytes+len(item.Data)
+		} else if held && item.Returned && item.Ending() > 0 { // a void whose other half has returned
+			f.items[i-1] = item
 		}
 	}
 	for _, position := range news.Gap.Returned {

@@ -103,3 +103,15 @@ func TestAFeedEndsADealOnceItsVoidIsWhole(t *testing.T) {
 		t.Errorf("a caller that has had the void gets %+v", p)
 	}
 }
+
+func TestAFeedShowsAVoidAsWholeOnceItsOtherHalfHasReturned(t *testing.T) {
+	f, whole := newFeed(office.Cursor{Position: 1}), pushed(2, deal.KindVoid, 1)
+	whole.Returned, whole.EndedBy = true, 3
+	f.take(newsAt(3, pushed(2, deal.KindVoid, 1)))
+	f.take(newsAt(3, whole))
+	told, _ := f.page(3, 9, time.Time{})
+	again, _ := f.page(1, 9, time.Time{})
+	if !slices.Equal(told.Returned, []uint64{2}) || len(again.Items) != 1 || again.Items[0].EndedBy != 3 {
+		t.Errorf("the caller is told of %v, and then gets %+v", told.Returned, again.Items)
+	}
+}

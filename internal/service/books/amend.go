@@ -55,3 +55,25 @@ func (b *Books) amend(v *view, entries, candidates []*watchers.Entry, member str
 	slices.SortStableFunc(entries, func(a, b *watchers.Entry) int { return cmp.Compare(a.Position, b.Position) })
 	return entries, err
 }
+
+// fellowVoids returns the positions, up to one, of all voids of the deals that any of some trades void. Unless member is empty, it
+// returns only those that were sent to that member. They go with a trade that returns, since it may have made them whole.
+func (v *view) fellowVoids(positions []int64, member string, through uint64) (fellows []int64, _ error) {
+	voids, err := rowsAt(v, void{}, positions)
+	if err != nil {
+		return nil, err
+	}
+	known := make(knownVoids)
+	for _, sent := range voids {
+		ofDeal, err := known.of(v, &sent)
+		if err != nil {
+			return nil, err
+		}
+		for _, fellow := range ofDeal {
+			if uint64(fellow.position) <= through && (member == "" || fellow.sentTo == member) {
+				fellows = append(fellows, fellow.position)
+			}
+		}
+	}
+	return fellows, nil
+}

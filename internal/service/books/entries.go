@@ -119,7 +119,15 @@ func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, wri
 		if err != nil {
 			return err
 		}
-		positions := slices.Concat(certain, possible)
+		doubtfulVoids, err := v.ownWithin(deal.Office, writtenOff, span.After+1)
+		if err != nil {
+			return err
+		}
+		fellows, err := v.fellowVoids(doubtfulVoids, span.Member, span.After)
+		if err != nil {
+			return err
+		}
+		positions := slices.Concat(certain, possible, fellows)
 		slices.Sort(positions)
 		entries, err = b.entriesAt(v, slices.Compact(positions), span.Through)
 		entries = slices.DeleteFunc(entries, func(e *watchers.Entry) bool {

@@ -3,6 +3,7 @@ package books
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,7 +146,13 @@ func (f *feed) returnedSince(v *view, after, last int64, through uint64) ([]*wat
 			positions = append(positions, c.position)
 		}
 	}
-	return f.books.entriesAt(v, positions, through)
+	fellows, err := v.fellowVoids(positions, "", through)
+	if err != nil {
+		return nil, err
+	}
+	positions = append(positions, fellows...)
+	slices.Sort(positions)
+	return f.books.entriesAt(v, slices.Compact(positions), through)
 }
 
 // retiredBetween returns the keys that the rosters after one number, and up to another, have retired.
