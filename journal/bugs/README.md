@@ -688,6 +688,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [976](976-frames-that-say-nothing-kept-a-watch.md) | Frames that said nothing kept a watch from failing over | fixed |
 | [977](977-a-repeated-trade-was-checked-each-time.md) | An office could have one trade checked again and again | fixed |
 | [978](978-a-short-page-said-that-no-more-follow.md) | A short page of the agent's said that no more trades follow | fixed |
+| [979](979-a-returned-void-told-one-party.md) | A void that returned from a write-off told only one party | fixed |
 | [985](985-a-lost-audit-key-ended-all-billing.md) | A lost audit key ended all later billing | fixed |
 | [986](986-a-proposal-could-divert-the-audit-key.md) | Whoever wrote a proposal could get the audit key unseen | fixed |
 | [987](987-a-stolen-audit-key-could-be-set-again.md) | A proposal could bring back a stolen audit key | fixed |
