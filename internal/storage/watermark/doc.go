@@ -35,6 +35,7 @@
 // answer. In the epoch that then sits it abstains for two blocks. If the folder had no key either, the true watermark
 // may only be away, and would miss every vote. So the new one stays unsure, and the node does not vote, until it has a key.
 // So it is with one that is found with no key beside it, and knows nothing of the last seat that the node's secrets show.
+// A start fails with [ErrMoved] if a volume comes or goes between its look for the key and its opening of the watermark.
 //
 // A running node writes the file again from memory
 // if it is missing or was replaced by an older one. It looks after each change, before a signature leaves, and once a

@@ -49,3 +49,29 @@ func TestAStartFailsAndHarmsNoWatermarkIfItsVolumeMoves(t *testing.T) {
 		}
 	}
 }
+
+type keyless struct{ keyed }
+
+func (keyless) Keyless() bool { return true }
+
+func TestOnlyAWatermarkThatKnowsTheLastSeatIsTrustedWithoutItsKey(t *testing.T) {
+	for name, c := range map[string]struct {
+		found    *Mark
+		standsIn bool
+	}{
+		"begun here":       {nil, true},
+		"unsure":           {&Mark{Epochs: 4, Unsure: true}, true},
+		"of an older seat": {&Mark{Epochs: 3}, true},
+		"of the last seat": {&Mark{Epochs: 4}, false},
+	} {
+		mem := disktest.NewMem()
+		if c.found != nil {
+			open(t, mem, *c.found).Close()
+		}
+		f, err := Pin(mem, "/key").Open(keyless{}, digest.Hash{1}, sign.PublicKey{2}, Mark{Epochs: 4})
+		must(t, err)
+		if f.StandsIn() != c.standsIn || f.Mark().Unsure != c.standsIn {
+			t.Errorf("%s: it stands in: %v, and is unsure: %v", name, f.StandsIn(), f.Mark().Unsure)
+		}
+	}
+}
