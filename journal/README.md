@@ -27,6 +27,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [ibft-waits](ibft-waits.md) | How long that engine waits for a round. |
 | [votes-to-all](votes-to-all.md) | Why each vote goes to every dealer, what that costs, and what liars can do with the votes that they are sent. |
 | [attacking-votes-and-mounts](attacking-votes-and-mounts.md) | An independent attack on that voting, which held, and on late mounts, which forked the order again. |
+| [searching-the-mounts](searching-the-mounts.md) | One invariant for the watermark after a third fork by mounts, and a search of the histories of a dealer's two folders. |
 | **Committees** | |
 | [pools](pools.md) | Laying nodes out in pools, and the chance of drawing a bad committee. |
 | [sites-are-known](sites-are-known.md) | Where a node's site is recorded, packing pools by site, and why pools stay even. |

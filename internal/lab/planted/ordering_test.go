@@ -3,17 +3,19 @@ package planted
 import "testing"
 
 const (
-	ibftDir    = "internal/protocol/ibft/"
-	signingDir = "internal/storage/signing/"
-	votingGo   = ibftDir + "voting.go"
-	patienceGo = ibftDir + "patience.go"
-	actionsGo  = "internal/node/consensus/actions.go"
+	ibftDir      = "internal/protocol/ibft/"
+	signingDir   = "internal/storage/signing/"
+	watermarkDir = "internal/storage/watermark/"
+	votingGo     = ibftDir + "voting.go"
+	patienceGo   = ibftDir + "patience.go"
+	actionsGo    = "internal/node/consensus/actions.go"
 
-	ibftChaos  = "protocol/ibft.TestChaosNeitherForksNorHalts"
-	ibftBugs   = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
-	ibftGather = "protocol/ibft.TestLiarsThatGatherQuorumsCostNoHonestTurn"
-	ibftRow    = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
-	ibftGrows  = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
+	mountOrders = "node.TestNoOrderOfMountsMakesADealerSignTwice"
+	ibftChaos   = "protocol/ibft.TestChaosNeitherForksNorHalts"
+	ibftBugs    = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
+	ibftGather  = "protocol/ibft.TestLiarsThatGatherQuorumsCostNoHonestTurn"
+	ibftRow     = "protocol/ibft.TestARowOfAllLiarsHoldsABatchForSixSecondsAtMost"
+	ibftGrows   = "protocol/ibft.TestWaitsGrowUntilHonestTurnsSeal"
 )
 
 // orderingFlaws each take one rule out of the ordering engine, its record or its driver.
@@ -67,6 +69,9 @@ var orderingFlaws = []flaw{
 	{"the upgrade drops the lock", []edit{{signingDir + "comet.go", "lock.height == last.height", "false"}}, "node/consensus.TestAHiddenSealOfCometBFTsHoldsThroughTheUpgrade"},
 	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
 	{"the old build can open the watermark", []edit{{"internal/storage/watermark/watermark.go", "ownerOf(digest.FencedWatermark,", "ownerOf(digest.Watermark,"}}, "storage/watermark.TestOpeningAWatermarkFencesTheOldBuildOut"},
+	{"a stand-in for the watermark is confirmed", []edit{{"internal/node/watermark.go", " || fo.mark.StandsIn()", ""}}, mountOrders},
+	{"a stand-in takes the votes of a running dealer", []edit{{watermarkDir + "displaced.go", "case f.keeper.KeysAreAway():", "case f.keeper.KeysAreAway() && err != nil:"}}, mountOrders},
+	{"a start goes on in another folder", []edit{{watermarkDir + "folder.go", "disk.Named(d.fs, path, d.was)", "error(nil)"}}, "node.TestNoMishapAtAnyCallMakesADealerSignTwice"},
 	{"a start tells of an old lock", []edit{{actionsGo, "r.Lock.Votes != last.Lock.Votes", "r != last"}}, "node/consensus.TestAStartDoesNotTellOfAnOldLockAgain"},
 }
 
