@@ -35,6 +35,31 @@ This is `crest` at 3% of its rate, which is 600 deals a second through a handove
 
 **The limit of 1 s is still missed in every run.** The worst seconds are those of the handover, in which over 2,100 trades are refused with `stale_epoch`. Single seconds outside it also pass 1 s.
 
+## With a site lost
+
+This is `site_outage` at the same 600 deals a second, on 128 nodes. One site of four is cut off for 35 s. The new build is 4e191c5d.
+
+| Build | Median, ms | To the receipt, ms | To hearing, ms | The lost office's members heard again after, s | The load was late by, ms |
+|---|---|---|---|---|---|
+| Polls | 1,242, 774, 822 | 6,741, 4,574, 5,048 | 74,567, 61,641, 64,739 | 75, 66, 74 | 3,006, 1,461, 985 |
+| Push | 578, 552, 526 | **4,669, 4,274, 4,457** | **4,940, 4,519, 4,721** | 41, 41, 38 | 1,397, 1,900, 317 |
+
+**The limits of 2 s and 4 s are missed in every run.** Two of the new build's runs had a late load, but the third did not, and missed as widely.
+Single seconds have a p99 of about 4.5 s for the first five after the cut, mostly 2 to 3 s for as long as it lasts, and 3 to 4.7 s at the return. Before and after, they have 0.5 to 1.3 s. The longest gap between blocks was 0.7 s, so ordering does not stall.
+The cause was not traced. The first guess is the wait of the lost gateways' members before they turn to another.
+
+## In an overload
+
+The same two builds played three scenes of `make test-collapse`, in turn. Each figure is the worst 10 s, as a share of the capacity, and the limit is 80%.
+
+| Scene | Before | 4e191c5d |
+|---|---|---|
+| `twice` | 85, 87, 88% | 95, 95, 97% |
+| `fivefold` | **56, 79**, 83% | 88, 89, 85% |
+| `stall` | 94, 103, 103% | 105, 100, 99% |
+
+`cpu` played beside them, and was cut short before it had a result. In one run of its own on 32 cores, `twice-no-roster` had 71%, against 55 to 57% before, so [bug 834](bugs/834-a-change-of-roster-in-an-overload.md) stays open.
+
 ## What binds
 
 - **The clients, which take half of the machine.** At 2,000 a second the two parties of a deal cost about 7 ms, against 5.6 for all the dealers. The lab has 4,000 of them share the cores with the ledger, so the load runs late before the ledger does.
