@@ -201,28 +201,12 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 	if err != nil {
 		return nil, err
 	}
-	name, err := m.Name(ctx)
+	members, err := membersToTell(ctx, m, terms, "void")
 	if err != nil {
 		return nil, err
 	}
-	if name != Office {
-		return nil, client.ErrNotAuthorized.Errorf("only the member named %s can void a deal; its parties can cancel it together", Office)
-	}
-	var members []string
-	for _, party := range []string{terms.Seller, terms.Buyer} {
-		_, err := m.Resolve(ctx, party)
-		if err == nil {
-			members = append(members, party)
-		} else if !errors.Is(err, client.ErrUnknownMember) {
-			return nil, err
-		}
-	}
-	if members == nil {
-		members = []string{Office}
-	}
-	encoded, _ := terms.encode() // VoidBody has checked them
 	for _, to := range members {
-		reference := fmt.Sprint("sealed/void/", newID(m.Ledger().ID(), terms.Expires, encoded), "/", len(members), "/", to)
+		reference := fmt.Sprint("sealed/void/", terms.idOn(m.Ledger()), "/", len(members), "/", to)
 		receipt, err := saveBinding(ctx, outbox, reference, to, body)
 		if errors.Is(err, client.ErrReplayed) {
 			return receipts, fmt.Errorf("%w; the deal's void was begun with another reason, so give that one to see it finished", err)
@@ -239,6 +223,29 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 		err = client.ErrStaleRoster.Errorf("a party was admitted again meanwhile, so the deal stands; void it again")
 	}
 	return receipts, err
+}
+
+// membersToTell returns the parties that are still members, or else the office itself. It refuses any caller but the office.
+func membersToTell(ctx context.Context, m *client.Member, terms *Terms, act string) (members []string, _ error) {
+	name, err := m.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if name != Office {
+		return nil, client.ErrNotAuthorized.Errorf("only the member named %s can %s a deal; its parties can cancel it together", Office, act)
+	}
+	for _, party := range []string{terms.Seller, terms.Buyer} {
+		_, err := m.Resolve(ctx, party)
+		if err == nil {
+			members = append(members, party)
+		} else if !errors.Is(err, client.ErrUnknownMember) {
+			return nil, err
+		}
+	}
+	if members == nil {
+		members = []string{Office}
+	}
+	return members, nil
 }
 
 // saveBinding saves a body again if it turns out to bind nobody, or is written off, since a second void does no harm.

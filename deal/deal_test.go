@@ -114,6 +114,14 @@ func TestVerdicts(t *testing.T) {
 		{"voided", "void", m.Void(terms, "bob")},
 		{"voided by a party", "not_office", m.Trade("ann", "bob", m.Void(terms, "bob").Body)},
 		{"voided unseen", "wrong_parties", m.Void(terms, "eve")},
+		{"adjusted", "adjust", m.Adjust(terms, "bob", 1, 600)},
+		{"adjusted to nothing", "adjust", m.Adjust(terms, "ann", 2, 0)},
+		{"adjusted back to the signed amount", "adjust", m.Adjust(terms, "ann", 3, 5000)},
+		{"adjusted upwards", "bad_terms", withTerm(m.Adjust(terms, "ann", 1, 5000), 4, 4999)},
+		{"adjusted with no revision", "bad_terms", m.Trade(deal.Office, "bob", bytes.Replace(m.Void(terms, "bob").Body, []byte("\x64void"), []byte("\x66adjust"), 1))},
+		{"voided with a revision", "bad_terms", m.Trade(deal.Office, "bob", bytes.Replace(m.Adjust(terms, "bob", 1, 0).Body, []byte("\x66adjust"), []byte("\x64void"), 1))},
+		{"adjusted by a party", "not_office", m.Trade("ann", "bob", m.Adjust(terms, "bob", 1, 600).Body)},
+		{"adjusted unseen", "wrong_parties", m.Adjust(terms, "eve", 1, 600)},
 		{"no deal", "other", m.Trade("bob", "ann", []byte("a letter"))},
 	} {
 		v := judge(t, m, c.saved)
@@ -172,6 +180,17 @@ func TestAVoidIsOwedOnlyToMembers(t *testing.T) {
 	}
 }
 
+func TestAnAdjustmentIsOwedOnlyToMembersAndEndsNothing(t *testing.T) {
+	m := markettest.New(t, "ann", "bob")
+	bothThere := m.Adjust(terms, "bob", 7, 600)
+	m.Remove("ann")
+	for saved, alone := range map[*client.Trade]bool{bothThere: false, m.Adjust(terms, "bob", 7, 600): true} {
+		if v := judge(t, m, saved); v.Ends || *v.Adjustment != (deal.Adjustment{Revision: 7, AmountWh: 600, Alone: alone}) {
+			t.Errorf("under roster %d the verdict is %+v, with %+v", saved.Roster.Number, v, v.Adjustment)
+		}
+	}
+}
+
 func TestNodesCannotTellDealsApartByTheirNames(t *testing.T) {
 	long := markettest.Terms(strings.Repeat("a", 64), strings.Repeat("b", 64), energy.MaxAmountWh)
 	long.Price = -energy.MaxPrice
@@ -221,12 +240,17 @@ func FuzzJudge(f *testing.F) {
 	good := m.Deal(terms).Body
 	f.Add(good)
 	f.Add(m.Void(terms, "ann").Body)
+	f.Add(m.Adjust(terms, "ann", 1, 600).Body)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if v := judge(t, m, m.Trade("bob", "ann", body)); v.Terms != nil && !bytes.Equal(body, good) {
 			t.Errorf("%x passes as %s", body, v.Kind)
 		}
 		if v := judge(t, m, m.Trade(deal.Office, "ann", body)); v.Terms != nil {
-			if again, _ := deal.VoidBody(v.Terms, v.Reason); !bytes.Equal(again, body) {
+			again, _ := deal.VoidBody(v.Terms, v.Reason)
+			if v.Adjustment != nil {
+				again, _ = deal.AdjustBody(v.Terms, *v.Adjustment, v.Reason)
+			}
+			if !bytes.Equal(again, body) {
 				t.Errorf("%x is a second spelling of %x", body, again)
 			}
 		}

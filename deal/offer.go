@@ -102,7 +102,7 @@ func (o *Offer) body(refusal client.Code) (*body, error) {
 		b.Expires, err = o.CancelBy.Unix(), checkExpiry(o.CancelBy)
 	}
 	if err == nil {
-		err = b.check()
+		err = b.checkWith(&o.Terms)
 	}
 	if err != nil {
 		return nil, refusal.Errorf("the offer is not valid: %v", err)
@@ -115,7 +115,7 @@ func VoidBody(terms *Terms, reason string) ([]byte, error) {
 	encoded, err := terms.encode()
 	b := &body{Kind: KindVoid, Terms: encoded, Reason: reason}
 	if err == nil {
-		err = b.check()
+		err = b.checkWith(terms)
 	}
 	if err != nil {
 		return nil, client.ErrMalformed.Errorf("the void is not valid: %v", err)

@@ -38,13 +38,15 @@ type OneSided struct {
 	End      time.Time `json:"end"`
 }
 
-// Details is the part of a Record that accepts, cancels or voids a deal. It is kept apart from OneSided,
+// Details is the part of a Record that accepts, cancels, voids or adjusts a deal. It is kept apart from OneSided,
 // which a program may sum record by record, because a deal counts once for all its records.
 type Details struct {
 	ID ID `json:"id"`
 	*Terms
 	Reason string `json:"reason,omitempty"`
 	Ends   bool   `json:"ends,omitempty"`
+
+	Adjustment *Adjustment `json:"adjustment,omitempty"`
 }
 
 // TermsOn returns the terms of details that have been kept as JSON, if they are still those of the deal that they name on that ledger.
@@ -71,7 +73,7 @@ func NewRecord(t *client.Trade, v Verdict) Record {
 		r.OneSided = &OneSided{v.Seller, v.Buyer, e.Price, e.AmountWh, e.Start, e.End}
 	}
 	if v.Terms != nil {
-		r.Deal = &Details{v.Deal, v.Terms, v.Reason, v.Ends}
+		r.Deal = &Details{v.Deal, v.Terms, v.Reason, v.Ends, v.Adjustment}
 	}
 	if r.Data == nil {
 		r.Data = []byte{} // so that data is always base64, and never null

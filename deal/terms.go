@@ -2,7 +2,8 @@
 //
 // One party calls [Propose], and hands the [Offer] to the other by the market's own means. The
 // other calls [Accept], which saves the offer as one trade under its own signature. The two can
-// take a deal back with [ProposeCancel] and Accept, and the office can with [Void].
+// take a deal back with [ProposeCancel] and Accept, and the office can with [Void]. The office can
+// also lower the amount that is billed, with [Adjust].
 //
 // [Judge] says what a saved trade is, from that trade and the roster alone. A deal is owed once,
 // however many trades accept it, unless a cancellation or a void to each of its parties is saved too.
@@ -21,6 +22,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -68,6 +70,12 @@ func newID(ledger digest.Hash, expires time.Time, encodedTerms []byte) (id ID) {
 	binary.BigEndian.PutUint32(id[:], uint32(expires.Unix()))
 	copy(id[4:], sum[:])
 	return id
+}
+
+// idOn returns the ID of terms that have been checked.
+func (t *Terms) idOn(l *client.Ledger) ID {
+	encoded, _ := t.encode()
+	return newID(l.ID(), t.Expires, encoded)
 }
 
 // Value returns what the buyer owes the seller, exactly, in billionths of the currency.

@@ -10,14 +10,14 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
-// Office is the name of the one member that may void deals. The authority appoints the office by
+// Office is the name of the one member that may void or adjust deals. The authority appoints the office by
 // admitting a card under this name. A grant would not do, since a regulator holds one too.
 const Office = "settlement"
 
 // The reasons why a trade that begins as a deal does binds nobody, besides energy.WrongParties and those of the roster.
 const (
 	BadTerms     client.Refusal = "bad_terms"     // the body is not canonical, or breaks a limit
-	NotOffice    client.Refusal = "not_office"    // a void's author is not the Office
+	NotOffice    client.Refusal = "not_office"    // the author of a void or an adjustment is not the Office
 	Expired      client.Refusal = "expired"       // the block's time is not before the offer's deadline
 	BadSignature client.Refusal = "bad_signature" // the counterparty's key did not sign the offer for this ledger
 )
@@ -27,11 +27,13 @@ const (
 type Verdict struct {
 	energy.Verdict
 
-	// These are set for KindDeal, KindCancel and KindVoid.
+	// These are set for KindDeal, KindCancel, KindVoid and KindAdjust.
 	Deal   ID
 	Terms  *Terms
-	Reason string // of a void
+	Reason string // of a void or an adjustment
 	Ends   bool   // this trade alone ends the deal: it is a cancellation, or a void that leaves no member untold
+
+	Adjustment *Adjustment // set for KindAdjust alone
 }
 
 // Judge is energy.Judge, but also knows deals. Both parties' keys must hold under the roster that was in force at the
@@ -77,8 +79,8 @@ func (v *Verdict) judgeBody(saved *client.Trade, roster *client.Roster) *claim {
 		deadline, v.Ends = unix(b.Expires), true
 	}
 	switch {
-	case b.Kind == KindVoid:
-		v.judgeVoid(roster, saved.Roster)
+	case b.byOffice():
+		v.judgeOffice(b, roster, saved.Roster)
 	case terms.other(v.To) != v.Author:
 		v.refuse(energy.WrongParties)
 	case !saved.Time.Before(deadline):
@@ -89,18 +91,22 @@ func (v *Verdict) judgeBody(saved *client.Trade, roster *client.Roster) *claim {
 	return nil
 }
 
-// judgeVoid owes no void to a party that has left, or removing a thief would put its deals beyond the office's reach.
-func (v *Verdict) judgeVoid(roster *client.Roster, inForce client.RosterRef) {
+// judgeOffice judges a void or an adjustment. None is owed to a party that has left, or removing a thief would put its deals beyond the office's reach.
+func (v *Verdict) judgeOffice(b *body, roster *client.Roster, inForce client.RosterRef) {
 	untold := func(party string) bool {
 		_, member := roster.Holder(party, inForce.Number)
 		return member && party != v.To
 	}
-	v.Ends = !untold(v.Terms.Seller) && !untold(v.Terms.Buyer)
+	alone := !untold(v.Terms.Seller) && !untold(v.Terms.Buyer)
 	switch {
 	case v.Author != Office:
 		v.refuse(NotOffice)
-	case !v.Ends && v.Terms.other(v.To) == "":
+	case !alone && v.Terms.other(v.To) == "":
 		v.refuse(energy.WrongParties)
+	case b.Kind == KindAdjust:
+		v.Adjustment = &Adjustment{Revision: b.Revision, AmountWh: b.AmountWh, Alone: alone}
+	default:
+		v.Ends = alone
 	}
 }
 

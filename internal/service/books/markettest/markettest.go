@@ -117,6 +117,13 @@ func (m *Market) Void(terms deal.Terms, to string) *client.Trade {
 	return m.Trade(deal.Office, to, body)
 }
 
+// Adjust returns the office's adjustment to one member.
+func (m *Market) Adjust(terms deal.Terms, to string, revision, wh uint64) *client.Trade {
+	body, err := deal.AdjustBody(&terms, deal.Adjustment{Revision: revision, AmountWh: wh}, "short\x00delivery")
+	m.must(err)
+	return m.Trade(deal.Office, to, body)
+}
+
 // OneSided returns the energy trade that the seller alone has signed.
 func (m *Market) OneSided(t deal.Terms) *client.Trade {
 	sale := energy.Trade{Seller: m.Keys[t.Seller].Address().Sign, Buyer: m.Keys[t.Buyer].Address().Sign, Price: t.Price, AmountWh: t.AmountWh, Start: t.Start, End: t.End}
