@@ -22,7 +22,7 @@
 // strike whole machines.
 //
 // For a workload with sites or hearing, give layout that workload. Its sites are labels, and need not be machines: the
-// lab adds their distances wherever the processes run. Offices run on the gateways' machines. Give every step the
+// lab adds their distances wherever the processes run. Offices run on the gateways' machines, or on --office-hosts. Give every step the
 // same --controllers, if any. To age the index, give --aged-ids to each machine's first start. The check reads the
 // tables of the offices on its own machine, and asks the others only for statements and inboxes.
 //

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/sealed/internal/lab/meter"
 )
 
-const recordFormat = "sealed-lab record 5"
+const recordFormat = "sealed-lab record 6"
 
 // A Record is what one part of an experiment saw.
 type Record struct {

@@ -56,12 +56,19 @@ type Trade struct {
 	ID               ID
 	Outcome          Outcome
 	Position         uint64 // from the verified receipt
+	Calls            Calls
 
 	// These are zero for a plain trade, whose body follows from its Index.
 	Kind      Kind
 	NoteBytes int32
 	Deal      DealID
 	Body      Sum
+}
+
+// Calls says when a trade's author called gateways for it.
+type Calls struct {
+	First, Last time.Duration // when those began
+	Count       int32
 }
 
 // A Setback is the code with which an attempt at one gateway ended.

@@ -45,17 +45,3 @@ func (l *Load) dialOffice(ctx context.Context, address string) (net.Conn, error)
 	}
 	return d.DialContext(ctx, "tcp", address)
 }
-
-type uncountedKey struct{}
-
-// uncounted returns a context whose calls to gateways are left out of the history's Calls. It is for all that is no
-// part of saving a trade or hearing of it. A call that a client makes for itself has no such mark, and so counts.
-func uncounted(ctx context.Context) context.Context {
-	return context.WithValue(ctx, uncountedKey{}, true)
-}
-
-func (l *Load) countCall(ctx context.Context) {
-	if ctx.Value(uncountedKey{}) == nil {
-		l.calls.Add(1)
-	}
-}

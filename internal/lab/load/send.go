@@ -117,7 +117,9 @@ func (l *Load) sendTwice(ctx context.Context, s submission, entry history.Trade)
 
 // save returns the entry with what its receipt says.
 func (l *Load) save(ctx context.Context, author *client.Member, s submission, entry history.Trade) (history.Trade, error) {
+	ctx, timer := timeCalls(ctx)
 	receipt, err := s.save(ctx, author)
+	entry.Calls = timer.read()
 	if err != nil {
 		return entry, err
 	}

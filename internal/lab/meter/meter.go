@@ -14,12 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
 	"tidewater.example/sealed/internal/lab/puppet"
-	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
@@ -50,7 +47,7 @@ func Watch(ctx context.Context, cluster *devnet.Cluster, processes []devnet.Proc
 	clear(m.usage.CPU)
 	clear(m.usage.SentBytes)
 	m.usage.DeliveryBytes = 0
-	before := m.kept()
+	before, stages := m.kept(), m.stages()
 
 	for tick := time.Tick(sampleEvery); ctx.Err() == nil; m.sample() {
 		select {
@@ -61,6 +58,7 @@ func Watch(ctx context.Context, cluster *devnet.Cluster, processes []devnet.Proc
 	for i, after := range m.kept() {
 		m.usage.KeptBytes = append(m.usage.KeptBytes, after-before[i])
 	}
+	m.usage.Stages = meansBetween(stages, m.stages())
 	return m.usage
 }
 
@@ -126,7 +124,8 @@ func (m *meter) sampleMachine() {
 	m.usage.Samples = append(m.usage.Samples, Sample{
 		At:   time.Since(m.start),
 		Busy: seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ), Idle: seconds(cpu.Idle), DiskWait: seconds(cpu.Iowait), Steal: seconds(cpu.Steal),
-		Own: time.Duration(own.Utime.Nano() + own.Stime.Nano()), RunQueue: int(stat.ProcessesRunning),
+		Kernel: seconds(cpu.System + cpu.IRQ + cpu.SoftIRQ),
+		Own:    time.Duration(own.Utime.Nano() + own.Stime.Nano()), RunQueue: int(stat.ProcessesRunning),
 	})
 }
 
@@ -203,26 +202,6 @@ func (m *meter) read(name, role string, pid int) bool {
 	r.cpu = cpu
 	m.last[name] = r
 	return true
-}
-
-// delivered returns a gateway's count of the bytes of its deliveries, or 0.
-func (m *meter) delivered(p devnet.Process) uint64 {
-	response, err := m.http.Get(p.LocalMonitor() + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, _ := parser.TextToMetricFamilies(response.Body)
-	var sent float64
-	for _, series := range families["sealed_peer_sent_bytes_total"].GetMetric() {
-		for _, label := range series.GetLabel() {
-			if method := label.GetValue(); method == remote.Deliver.Name || method == remote.Store.Name {
-				sent += series.GetCounter().GetValue()
-			}
-		}
-	}
-	return uint64(sent)
 }
 
 // kept returns the bytes in each node's folder, less holes and unused reserves.

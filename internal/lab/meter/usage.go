@@ -22,6 +22,13 @@ type Usage struct {
 	DeliveryBytes uint64                   // sent by gateways to dealers, with the framing
 	KeptBytes     []int64                  // how much each node's data grew
 	Samples       []Sample                 // about one a second
+	Stages        []Stage                  // of each gateway
+}
+
+// A Stage is the mean time that one gateway's batches spent on a part of their way.
+type Stage struct {
+	Gateway, Name string
+	Mean          time.Duration
 }
 
 // A Load names a part of the load.
@@ -37,6 +44,7 @@ type Sample struct {
 	// The time of all cores together: running programs or the kernel, idle, idle while
 	// a disk was awaited, and kept from a virtual machine by its host.
 	Busy, Idle, DiskWait, Steal time.Duration
+	Kernel                      time.Duration // a part of Busy
 
 	Own      time.Duration // CPU of the measuring process
 	RunQueue int           // threads that were running, or waiting for a core

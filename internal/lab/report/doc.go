@@ -31,6 +31,16 @@
 //   - ended: Deals that their parties cancelled.
 //   - calls_per_trade: Members' calls to gateways for each saved trade, with retries and all that hearing takes. It
 //     leaves out the workload's reads, resends, cancellations, cheats and settlement, and the calls of offices.
+//   - time.steps: The parts of a saved trade's wait, each with its median, p90 and p99, and its mean among the slowest
+//     1% of the trades. late runs until the load began on the trade, member until its first call to a gateway, and
+//     retries until its last. Without hearing, ledger is the rest. With hearing, that is divided at the time that the
+//     proposer gave the block, into to_block and to_receipt, and to_heard runs from there too.
+//   - time.slowest_by_part: The parts of the load that had most of the slowest 1%, with their percentage of those.
+//   - time.stages: The mean time of a gateway's batches in each stage: at the median gateway, the 90th percentile and
+//     the slowest, which is named.
+//   - time.machines: For the machines that hold the same roles, the percentage of their cores that ran programs, ran
+//     the kernel, which is mostly sending and receiving, waited for a disk, were kept by the host, or were idle. These
+//     are means over the load, for the median machine, the 90th percentile and the last, in the order of least idle last.
 //   - cpu_us_per_trade: User and system time from /proc, summed over each role's processes, for each saved trade.
 //     Reads and settlement are in it.
 //   - sent_bytes_per_trade: All that each role's processes wrote to their connections, with TLS but not TCP, for

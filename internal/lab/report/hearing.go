@@ -49,14 +49,7 @@ func (r *Report) addHearing(run Run) {
 	for _, p := range h.Outages {
 		r.Outages[h.Failure(p.Outcome).Code]++
 	}
-	heardAs := make(map[history.ID]*history.Heard, len(h.Heard)/2)
-	for i := range h.Heard {
-		if item := &h.Heard[i]; item.Member == item.Got.To {
-			heardAs[item.ID] = item
-		}
-	}
-
-	struckAt, unheard := strikesOf(run), 0
+	heardAs, struckAt, unheard := heardByCounterparties(h), strikesOf(run), 0
 	waits := make([][]Figure, load/time.Second+1)
 	var pushes []Figure
 	for _, t := range h.Trades {
@@ -97,6 +90,16 @@ func (r *Report) addHearing(run Run) {
 	if limit := millis(workload.HearAgainWithin); !e.SafetyOnly && r.HeardAgainMs > limit {
 		r.Unmet = append(r.Unmet, fmt.Sprintf("heard_again_ms: %v after a fault struck an office, against at most %v", r.HeardAgainMs, limit))
 	}
+}
+
+func heardByCounterparties(h *history.History) map[history.ID]*history.Heard {
+	heardAs := make(map[history.ID]*history.Heard, len(h.Heard)/2)
+	for i := range h.Heard {
+		if item := &h.Heard[i]; item.Member == item.Got.To {
+			heardAs[item.ID] = item
+		}
+	}
+	return heardAs
 }
 
 // strikes has, for each member whose office a fault struck, the times at which those faults began.

@@ -64,6 +64,8 @@ type Report struct {
 	Ended         int   `json:"ended,omitempty"` // deals that were cancelled
 	*Hearing
 
+	Time Time `json:"time"` // where it went
+
 	Reads             int    `json:"reads"`        // authorized ones
 	FailedReads       int    `json:"failed_reads"` // of those
 	ReadP99Ms         Figure `json:"read_p99_ms"`
@@ -186,6 +188,7 @@ func New(run Run) *Report {
 	r.addBadClients(run.History, run.Blocks)
 	r.addUnmet(run.Workload.Expect)
 	r.addDeals(run)
+	r.addTime(run)
 	r.addGaps(run)
 	r.addFaults(run.History, run.Blocks)
 	r.addRows(run.History, run.Blocks)

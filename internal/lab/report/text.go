@@ -48,6 +48,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		line("offices", "%v µs a trade, and at most %v MB", r.CPUUsPerTrade.Office, r.PeakRSSMB.Office)
 	}
+	r.Time.write(line)
 	line("calls a trade", "%.3f", r.CallsPerTrade)
 	c, m := r.CPUUsPerTrade, r.PeakRSSMB
 	line("µs a trade", "dealers %v, standbys %v, gateways %v, clients %v", c.Dealers, c.Standbys, c.Gateways, c.Clients)

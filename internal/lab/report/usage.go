@@ -59,22 +59,26 @@ type Activity struct {
 	LongestGapMs    Figure `json:"longest_gap_ms"` // between samples; well over 1,000 if that process or the machine stood still
 }
 
-// activity covers the time from the last sample before from to the first one after to.
-func activity(samples []meter.Sample, from, to time.Duration) (a Activity) {
+// spanning returns the samples from the last one before from to the first one after to.
+func spanning(samples []meter.Sample, from, to time.Duration) []meter.Sample {
 	for len(samples) > 2 && samples[1].At <= from {
 		samples = samples[1:]
 	}
 	for len(samples) > 2 && samples[len(samples)-2].At >= to {
 		samples = samples[:len(samples)-1]
 	}
+	return samples
+}
+
+func activity(samples []meter.Sample, from, to time.Duration) (a Activity) {
+	samples = spanning(samples, from, to)
 	if len(samples) < 2 {
 		return a
 	}
 	first, last := samples[0], samples[len(samples)-1]
-	busy, steal, diskWait := Figure(last.Busy-first.Busy), Figure(last.Steal-first.Steal), Figure(last.DiskWait-first.DiskWait)
-	percent := (busy + steal + diskWait + Figure(last.Idle-first.Idle)) / 100
+	use := useBetween("", first, last)
 	a = Activity{
-		BusyPercent: busy / percent, StealPercent: steal / percent, DiskWaitPercent: diskWait / percent,
+		BusyPercent: use.Programs + use.Kernel, StealPercent: use.Stolen, DiskWaitPercent: use.Disk,
 		OwnCores: Figure(last.Own-first.Own) / Figure(last.At-first.At),
 	}
 	for i, s := range samples[1:] {

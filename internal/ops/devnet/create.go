@@ -51,9 +51,9 @@ type Options struct {
 	ScrubEverySeconds uint32 // the time from one pass of a node's scrub to the next
 
 	// Hosts are the machines that the nodes are dealt out to in turn, and
-	// GatewayHosts likewise. The default is this machine's loopback for the
-	// nodes, and the nodes' machines for the gateways.
-	Hosts, GatewayHosts []string
+	// GatewayHosts and OfficeHosts likewise. The default is this machine's loopback for the
+	// nodes, the nodes' machines for the gateways, and the gateways' for the offices.
+	Hosts, GatewayHosts, OfficeHosts []string
 	// WholePools leaves out the shift by which each pool is spread over the Hosts. If
 	// their number divides that of the dealers, each then has whole pools, and so the
 	// same number of dealers in every round.
@@ -99,6 +99,9 @@ func (o Options) withDefaults() Options {
 	}
 	if len(o.GatewayHosts) == 0 {
 		o.GatewayHosts = o.Hosts
+	}
+	if len(o.OfficeHosts) == 0 {
+		o.OfficeHosts = o.GatewayHosts
 	}
 	return o
 }

@@ -63,7 +63,7 @@ func (c *Cluster) addOffices(o Options, ports []int) error {
 	return err
 }
 
-// addOffice lays out one office, on a gateway's machine. Its folder is another profile of the member Settlement,
+// addOffice lays out one office. Its folder is another profile of the member Settlement,
 // so that what it fetches changes no profile that a person uses.
 func (c *Cluster) addOffice(o Options, site int, ports []int) (Process, error) {
 	seed, err := c.Seed()
@@ -71,7 +71,7 @@ func (c *Cluster) addOffice(o Options, site int, ports []int) (Process, error) {
 		return Process{}, err
 	}
 	at := func(host string, i int) string { return net.JoinHostPort(host, strconv.Itoa(ports[i])) }
-	host := o.GatewayHosts[site%len(o.GatewayHosts)]
+	host := o.OfficeHosts[site%len(o.OfficeHosts)]
 	p := Process{Name: officeName, Seat: -1, Site: site, Host: host, Address: at(host, 0), Monitor: at(host, 1), Key: seed.Keys(Settlement).Address().Sign}
 	if site > 0 {
 		p.Name += strconv.Itoa(site)
