@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/read"
 )
 
@@ -95,11 +96,22 @@ func TestOldReadsHaveShortListsOfTheirOwn(t *testing.T) {
 	})
 }
 
-// Dealers of e4252846 refuse a whole list that has one.
-func TestAConfirmationGoesInNoList(t *testing.T) {
+// Dealers of d4cfc1f8 and before refuse a whole list that has one. They sit in no epoch of version 4.
+func TestAConfirmationGoesInAListOnlyFromVersion4(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
-		if r.gateway.Load().sitting.Load().listable(&read.Query{Epoch: 1, Height: 1, Secret: read.Confirmation}) {
-			t.Error("it is listed")
+		r.trade(0)
+		sitting := r.gateway.Load().sitting.Load()
+		for version := uint32(committee.FirstVersion); version <= committee.Version; version++ {
+			c := *sitting.committee
+			c.Version = version
+			e := &epoch{g: sitting.g, scope: sitting.scope, committee: &c}
+			if !e.listable(&read.Query{Epoch: 1, Height: 1, Trades: []int{0}, Secret: read.VaultShares}) {
+				t.Errorf("version %d lists no query about the block", version)
+			}
+			listed := e.listable(&read.Query{Epoch: 1, Height: 1, Secret: read.Confirmation})
+			if listed != (version >= committee.KeyedVersion) {
+				t.Errorf("version %d lists a confirmation: %t", version, listed)
+			}
 		}
 	})
 }

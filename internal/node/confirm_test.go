@@ -37,7 +37,13 @@ func TestDealersConfirmOnlyTheirOwnBlocks(t *testing.T) {
 				Epoch: c.saved[0].Epoch, Height: h.Height, Reader: league.nobody, Ephemeral: league.nobody,
 				Secret: read.Confirmation, Block: h.Hash(),
 			}
-			_, err := remote.Node{Network: league.links, Addr: c.Remote(p).Addr}.Read(c.ctx, wire.Marshal(&q))
+			dealer := remote.Node{Network: league.links, Addr: c.Remote(p).Addr}
+			_, err := dealer.Read(c.ctx, wire.Marshal(&q))
+			answers, listErr := dealer.ReadList(c.ctx, read.QueryList{q})
+			listed := listErr == nil && answers[0] != nil
+			if listed && h == &forged || !listed && err == nil {
+				t.Errorf("%s answers %v alone, and %v, %v in a list", p.Name, err, answers, listErr)
+			}
 			return err
 		}
 		if ask(&receipt.Header) == nil {

@@ -12,4 +12,6 @@
 
 **Cost.** For 25 s after a closing, the grid's median was 0.6 s without the change, and 0.4 s with it.
 
-**Test.** `TestAConfirmationGoesInNoList`. The tester's case passes on real processes of both builds.
+**Later.** The lists came back for epochs of version 4, in which no such dealer sits.
+
+**Test.** `TestAConfirmationGoesInAListOnlyFromVersion4`. The tester's case passes on real processes of both builds.

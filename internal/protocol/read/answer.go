@@ -33,6 +33,9 @@ type Disclosure struct {
 	Proof   *vault.Proof // of all the vault shares given
 	Pieces  []Piece
 	Columns []batch.Column
+
+	// vaultBase is the R of a listed query's trade, until SealEach has made its vault share.
+	vaultBase *group.Encoded
 }
 
 // Unsure reports whether a block that the dealer lacks might change a verdict.
@@ -96,8 +99,9 @@ func (d *Disclosure) Seal(q *Query, h *Holding) (*Answer, error) {
 }
 
 // SealEach is Seal for the disclosures of a list, whose multiplications it does together. Only the
-// ledger, seat and key of h are used. An answer is nil if its disclosure is, or if Seal would fail.
+// ledger, seat and keys of h are used. An answer is nil if its disclosure is, or if Seal would fail.
 func SealEach(queries QueryList, disclosures []*Disclosure, h *Holding) AnswerList {
+	addListedVaultShares(disclosures, h.Vault)
 	answers := make(AnswerList, len(queries))
 	for i, aead := range h.ciphers(queries) {
 		if aead != nil && disclosures[i] != nil {
@@ -105,6 +109,23 @@ func SealEach(queries QueryList, disclosures []*Disclosure, h *Holding) AnswerLi
 		}
 	}
 	return answers
+}
+
+// addListedVaultShares makes the shares that Disclose has left for later. Eight take about as long as one.
+func addListedVaultShares(disclosures []*Disclosure, share *vault.Share) {
+	var owed []*Disclosure
+	var bases []group.Encoded
+	for _, d := range disclosures {
+		if d != nil && d.vaultBase != nil {
+			owed, bases = append(owed, d), append(bases, *d.vaultBase)
+		}
+	}
+	if len(owed) == 0 {
+		return
+	}
+	for i, partial := range share.Apply(decodeAll(bases)) {
+		owed[i].Parts[0], owed[i].vaultBase = Part{Given, partial}, nil
+	}
 }
 
 func (d *Disclosure) seal(aead cipher.AEAD) *Answer {
@@ -149,16 +170,22 @@ func (h *Holding) cipher(q *Query) (cipher.AEAD, error) {
 // ciphers returns the cipher for each query, or nil if one of its keys is not a key.
 func (h *Holding) ciphers(queries QueryList) []cipher.AEAD {
 	shared := make([]group.Encoded, 0, 2*len(queries))
+	places := make([]struct{ reader, ephemeral int }, len(queries))
 	for i := range queries {
-		shared = append(shared, queries[i].Reader, queries[i].Ephemeral)
+		q := &queries[i]
+		places[i].reader, shared = len(shared), append(shared, q.Reader)
+		if q.Ephemeral != q.Reader { // a confirmation has one key for both
+			shared = append(shared, q.Ephemeral)
+		}
+		places[i].ephemeral = len(shared) - 1
 	}
 	keys := decodeAll(shared)
 	h.Delivery.MulEach(keys, shared)
 	defer clear(shared)
 	ciphers := make([]cipher.AEAD, len(queries))
-	for i := range queries {
-		if !keys[2*i].IsIdentity() && !keys[2*i+1].IsIdentity() {
-			ciphers[i] = newCipher(shared[2*i], shared[2*i+1], queries[i].Digest(h.Ledger), h.Seat)
+	for i, at := range places {
+		if !keys[at.reader].IsIdentity() && !keys[at.ephemeral].IsIdentity() {
+			ciphers[i] = newCipher(shared[at.reader], shared[at.ephemeral], queries[i].Digest(h.Ledger), h.Seat)
 		}
 	}
 	return ciphers

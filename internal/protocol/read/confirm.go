@@ -13,10 +13,10 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
-// ConfirmBlock is a dealer's side of a query for a Confirmation, given its own header at the
+// ConfirmBlock is a dealer's side of a query for a Confirmation, given the hash of its own header at the
 // query's height. That it answers at all is its word, so the disclosure is empty.
-func ConfirmBlock(q *Query, own *ledger.Header) (*Disclosure, error) {
-	if own.Hash() != q.Block {
+func ConfirmBlock(q *Query, own digest.Hash) (*Disclosure, error) {
+	if own != q.Block {
 		return nil, code.UnknownID.Errorf("block %d of this ledger has another header", q.Height)
 	}
 	return new(Disclosure), nil

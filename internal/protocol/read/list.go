@@ -20,7 +20,7 @@ func (l *AnswerList) Code(c *wire.Codec) {
 }
 
 // Listable reports whether q may go in a list. That is the usual first query
-// for one trade, of this epoch or an earlier one, whose answer is small and cheap.
+// for one trade, of this epoch or an earlier one, or a confirmation. Their answers are small and cheap.
 func (q *Query) Listable() bool {
-	return len(q.Trades) == 1 && q.Secret <= VaultShares && q.Text <= Pieces
+	return q.Secret == Confirmation || len(q.Trades) == 1 && q.Secret <= VaultShares && q.Text <= Pieces
 }

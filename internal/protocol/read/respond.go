@@ -31,6 +31,9 @@ type Holding struct {
 	// Excerpt, if it is not nil, stands in for both. The query must be Listable, and for that trade.
 	Excerpt *batch.Excerpt
 
+	// Listed says that the query is one of a list, and so Listable. Its vault share is then left for SealEach to make.
+	Listed bool
+
 	// KeyShares are the batch's, encoded, but for those in Refused. They are nil if
 	// lacking, and needed only if asked for.
 	KeyShares [][32]byte
@@ -93,6 +96,8 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 				d.Parts[k] = Part{Given, h.KeyShares[index]}
 			}
 		}
+	case q.Secret == VaultShares && h.Vault != nil && h.Listed:
+		d.vaultBase = new(h.commitment(q.Trades[0]).R)
 	case q.Secret >= VaultShares && h.Vault != nil:
 		d.addVaultShares(q, h)
 	}

@@ -593,7 +593,7 @@ func (w *World) confirmation(q *read.Query, seat int, lying bool, lie Liar) []by
 			return nil
 		}
 		var err error
-		if d, err = read.ConfirmBlock(q, &w.blocks[q.Height-1].Header); err != nil {
+		if d, err = read.ConfirmBlock(q, w.blocks[q.Height-1].Header.Hash()); err != nil {
 			return nil
 		}
 	}
