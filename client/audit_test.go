@@ -6,13 +6,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -225,35 +223,5 @@ func TestATradeInFlightIsSavedUnderTheNewAuditKey(t *testing.T) {
 		if trade, err := s.as(keys).Read(within(t, ample), receipt.ID); err != nil || !bytes.Equal(trade.Body, body) {
 			t.Errorf("reading it: %v", err)
 		}
-	}
-}
-
-func TestAnIdleMemberSplitsNothingForAReplacedAuditKey(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, 988, `split for the old committee too`, saveLongAfterANewAuditKey)
-}
-
-func saveLongAfterANewAuditKey(t *testing.T) {
-	s := newSite(t, 4)
-	author := s.through(t, s.bad).Member(readtest.Author)
-	if _, err := author.Submit(within(t, ample), counterparty, body); err != nil {
-		t.Fatal(err)
-	}
-	s.SetAuditKey()
-	s.Handover()
-	s.Handover()
-
-	var splits atomic.Int32
-	s.bad.set(vice{gate: func(_ context.Context, procedure string) error {
-		if procedure == api.GatewayServiceSubmitProcedure {
-			splits.Add(1)
-		}
-		return nil
-	}})
-	if _, err := author.Submit(within(t, ample), counterparty, body); err != nil {
-		t.Fatal(err)
-	}
-	if splits.Load() > 1 {
-		t.Error("the trade was split for the old committee too")
 	}
 }

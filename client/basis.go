@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
@@ -16,7 +14,7 @@ import (
 
 // A basis is what a save goes by: a sealed header, and a roster that covers the one that it names.
 //
-// The header need not be fresh. A split names the number of that roster, and the ledger counts
+// For the roster's sake, the header need not be fresh. A split names the number of that roster, and the ledger counts
 // it only in a block with the same number. So an old header costs a retry, and never a wrong trade.
 type basis struct {
 	header  *ledger.Header
@@ -46,10 +44,7 @@ func (b basis) checkVersion() error {
 }
 
 // newestHeader holds the latest header that a Ledger has had from a proof of the tip, a new receipt or a refused split.
-type newestHeader struct {
-	atomic.Pointer[ledger.Header]
-	asking sync.Map // by gateway, a context that ends when the call that asks it for the first header is done, or overdue
-}
+type newestHeader struct{ atomic.Pointer[ledger.Header] }
 
 // note takes a header that is verified, and confirmed if its seal does not suffice.
 func (n *newestHeader) note(h *ledger.Header) {
@@ -69,51 +64,6 @@ func (n *newestHeader) note(h *ledger.Header) {
 func (n *newestHeader) outdates(roster uint64) bool {
 	h := n.Load()
 	return h != nil && h.Roster.Number > roster
-}
-
-// awaitFirst has a gateway asked for the first header. One call asks for all, and another joins it in each patience.
-func (n *newestHeader) awaitFirst(ctx context.Context, g *gateway, patience time.Duration, ask func() error) error {
-	for n.Load() == nil {
-		turn, end := context.WithTimeout(context.Background(), patience)
-		other, taken := n.asking.LoadOrStore(g, turn)
-		if !taken {
-			defer end()
-			defer n.asking.CompareAndDelete(g, turn)
-			if n.Load() != nil { // the last turn ended just before this one
-				return nil
-			}
-			return ask()
-		}
-		end()
-		select {
-		case <-other.(context.Context).Done():
-			n.asking.CompareAndDelete(g, other)
-		case <-ctx.Done():
-			return outOfTime(ctx, "before the roster in force was known")
-		}
-	}
-	return nil
-}
-
-// firstHeader proves the tip, if the Ledger has no header yet. That takes a quorum, and a trade that
-// is saved needs none. So if there is no quorum, it returns the receipt of the ID, unless that is nil or unknown.
-//
-// The proof counts as an attempt to save, so that the split which follows avoids a gateway that was silent.
-func (m *Member) firstHeader(ctx context.Context, id *ID) (*Receipt, error) {
-	l := m.ledger
-	if l.newest.Load() != nil {
-		return nil, nil
-	}
-	return anyGateway(ctx, m, policy{duty: saving}, func(ctx context.Context, g *gateway) (*Receipt, error) {
-		if err := l.meet(ctx, g, m.credential); err != nil {
-			return nil, err
-		}
-		err := l.newest.awaitFirst(ctx, g, l.options.Patience, func() error {
-			_, err := m.awaitedTip(ctx, g)
-			return err
-		})
-		return m.savedDespite(ctx, g, id, err)
-	})
 }
 
 // savedDespite returns the receipt of an ID in place of a gateway's error, if that error says that the ledger is

@@ -72,4 +72,10 @@ func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()
 func (l *Ledger) Tokens() float64 { return l.budget.balance(time.Now()) }
 
 // SkipFirstProof has the Ledger save as if it had a header that names no roster.
-func (l *Ledger) SkipFirstProof() { l.newest.note(new(ledger.Header)) }
+func (l *Ledger) SkipFirstProof() {
+	l.newest.note(new(ledger.Header))
+	l.lease.renew(time.Now())
+}
+
+// Idle leaves the Ledger's lease as it would be after so long without a call.
+func (l *Ledger) Idle(d time.Duration) { l.lease.since.Store(new(l.lease.since.Load().Add(-d))) }

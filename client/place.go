@@ -144,7 +144,7 @@ func (p *placement) place(ctx context.Context) (*Receipt, error) {
 		return p.answerOld(ctx, old)
 	}
 	p.id = p.slot.ID()
-	saved, err := m.firstHeader(ctx, new(p.id))
+	saved, err := m.takeLease(ctx, new(p.id))
 	if err != nil {
 		return nil, err
 	}

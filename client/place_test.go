@@ -107,10 +107,12 @@ func TestCallsOfASave(t *testing.T) {
 		}
 		first := m.NewKey()
 		costs("the first order of a process", first, "1 Committee, 1 Submit, 1 Tip")
-		for range 3 {
-			time.Sleep(9 * time.Minute)
+		for range 6 {
+			time.Sleep(leaseTerm - time.Second)
 			costs("a new order", m.NewKey(), "1 Submit")
 		}
+		time.Sleep(leaseTerm)
+		costs("one after the lease has ended", m.NewKey(), "1 Submit, 1 Tip")
 		costs("one with no time", "order-17", "1 Submit")
 		if got := p.callsDuring(func() { m.Submit(t.Context(), counterparty, body) }); got != "1 Submit" {
 			t.Errorf("a trade with no key takes %s", got)

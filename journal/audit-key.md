@@ -96,6 +96,6 @@ A client builds the tables of its check anew in each epoch, though the vault key
 
 ## What is left
 
-- A member splits for the last committee that it has seen. So a gateway that keeps its first split after a change of key can open that with the old audit key and the vault key ([bug 988](bugs/988-a-first-split-for-an-old-audit-key.md)). This was first taken to concern only trades in flight.
+- A member splits for the last committee that it has seen. So a gateway that keeps its first split after a change of key can open that with the old audit key and the vault key ([bug 988](bugs/988-a-first-split-for-an-old-audit-key.md)). This was first taken to concern only trades in flight. [A lease](the-committees-lease.md) has since cut it to five minutes.
 - Every grant carries every key, whatever its range. A grant for a range could carry only the keys of that range, but positions map to epochs only through the blocks, which a holder who signs offline does not have.
 - `sealed dev start` upgrades an older cluster, and sets no audit key on it.

@@ -694,5 +694,5 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [985](985-a-lost-audit-key-ended-all-billing.md) | A lost audit key ended all later billing | fixed |
 | [986](986-a-proposal-could-divert-the-audit-key.md) | Whoever wrote a proposal could get the audit key unseen | fixed |
 | [987](987-a-stolen-audit-key-could-be-set-again.md) | A proposal could bring back a stolen audit key | fixed |
-| [988](988-a-first-split-for-an-old-audit-key.md) | A member's first trade after a change of the audit key is also split for the old one | open |
+| [988](988-a-first-split-for-an-old-audit-key.md) | A member's first trade after a change of the audit key is also split for the old one | fixed |
 | [989](989-one-members-backlog-shut-out-the-rest.md) | One member's backlog had a gateway refuse quiet members | fixed |

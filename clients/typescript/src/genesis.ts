@@ -95,7 +95,14 @@ export function parseGenesis(json: string) {
       const i = Number(ticket % BigInt(pool.length));
       return { identity: unhex(pool[i].key), signing: unhex(g.founding_keys[seat][i]) };
     });
-    return { id, protocol: FOUNDING_PROTOCOL[g.version], authority: g.authority, founders, gateways: g.gateways };
+    return {
+      id,
+      protocol: FOUNDING_PROTOCOL[g.version],
+      authority: g.authority,
+      founders,
+      gateways: g.gateways,
+      roundSeconds: g.round_seconds,
+    };
   });
 }
 

@@ -32,9 +32,9 @@ export class Headers {
     return newest && (newest.epoch >= verifier.committees.pinnedEpoch || this.rosters.holds(newest.roster)) ? newest : undefined;
   }
 
-  /** Gets the member a usable header. Without a quorum no tip is proven, and it returns a trade's receipt if that is saved already. */
+  /** Gets the member a usable header and a lease. Without a quorum no tip is proven, and it returns a trade's receipt if that is saved already. */
   async firstOrReceipt(id: string, rest: Deadline): Promise<Receipt | undefined> {
-    if (this.usable) return undefined;
+    if (this.usable && this.proofs.lease.holds()) return undefined;
     return this.calls.run("proving", { ...rest(), about: id }, (service) =>
       this.rosters.tip(service).then(
         () => undefined,

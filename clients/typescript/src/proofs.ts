@@ -7,6 +7,7 @@ import { confirm } from "./confirm.js";
 import type { Service } from "./gateway.js";
 import { Walker } from "./handovers.js";
 import type { Source } from "./ladder.js";
+import { Lease, moment } from "./lease.js";
 import { Hints } from "./notice.js";
 import { LastBlock } from "./showing.js";
 import { AGAIN } from "./standing.js";
@@ -31,6 +32,7 @@ export const headerOf = (receipt: Receipt): Header => parseProof(receipt.proof).
 export class Proofs {
   readonly clock = new Clock();
   readonly hints: Hints;
+  readonly lease: Lease;
   readonly lastBlock = new LastBlock();
   readonly #walker: Walker;
   readonly #fetching = new Map<string, Promise<unknown>>();
@@ -43,6 +45,7 @@ export class Proofs {
     onCheckpoint?: (checkpoint: Bytes) => void,
   ) {
     this.#walker = new Walker(verifier.committees, services, retries, onCheckpoint);
+    this.lease = new Lease(verifier.roundSeconds);
     this.hints = new Hints(verifier.committees, retries);
   }
 
@@ -65,6 +68,7 @@ export class Proofs {
 
   /** Returns the header of the last block, which a quorum of dealers vouches for during the call. */
   async tip(service: Service, wantedMs: number): Promise<Header> {
+    const began = moment();
     const challenge = crypto.getRandomValues(new Uint8Array(32));
     const response = await service
       .tip({ challenge, hintedEpoch: BigInt(this.hints.epoch), wantedTimeMs: BigInt(wantedMs) })
@@ -80,6 +84,7 @@ export class Proofs {
     if (!this.verifier.committees.sawClosing(proof.header)) await this.confirm(service, proof.header, proof.epoch);
     if (this.#newest && this.#newest.epoch < proof.epoch) this.#newest = undefined; // stolen keys of that epoch may have sealed it
     this.#note(proof.header);
+    this.lease.renew(began);
     return proof.header;
   }
 

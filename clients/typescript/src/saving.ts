@@ -10,6 +10,7 @@ import { FinalError, oldLedger, PendingError, UnboundError } from "./errors.js";
 import type { Gateway, Service } from "./gateway.js";
 import type { Headers } from "./headers.js";
 import { type Address, sameAddress } from "./keys.js";
+import { moment } from "./lease.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { RosterView } from "./rosterview.js";
 import { checkedSplit } from "./share.js";
@@ -112,11 +113,13 @@ export class Saver {
   send(draft: Draft, roster: number, rest: Deadline, made?: Made): Promise<Sent> {
     const { proofs } = this;
     const id = hex(tradeId(draft));
+    const began = moment();
     const splits = new Map<number, Bytes>();
     const superseded = () => (proofs.newest?.roster.number ?? 0) > roster;
 
     const attempt = async (service: Service, gateway: Gateway): Promise<Sent> => {
-      if (!proofs.takesKeyed) await this.rosters.tip(service); // a gateway may be hiding the committee that does
+      // A gateway may be hiding a later committee: one that takes the keyed form, or has another audit key.
+      if (!proofs.takesKeyed || (splits.size === 0 && !proofs.lease.holds())) await this.rosters.tip(service);
       if (!proofs.takesKeyed) return "old_ledger";
       if (superseded()) return "superseded";
       const { epoch, vault, auditEras, seats } = proofs.verifier.latest;
@@ -150,6 +153,7 @@ export class Saver {
       );
       await proofs.confirm(service, headerOf(receipt), Math.min(...splits.keys()));
       if (isNew) proofs.clock.sawNew(receipt.time.getTime(), made.timeMs);
+      if (isNew) proofs.lease.renew(began);
       return receipt;
     };
     // Our splits are sound, so bad_share is a lie or bad luck, and no refusal.
