@@ -96,8 +96,6 @@ func Disclose(q *Query, h *Holding) (*Disclosure, error) {
 				d.Parts[k] = Part{Given, h.KeyShares[index]}
 			}
 		}
-	case q.Secret == VaultShares && h.Vault != nil && h.Listed:
-		d.vaultBase = new(h.commitment(q.Trades[0]).R)
 	case q.Secret >= VaultShares && h.Vault != nil:
 		d.addVaultShares(q, h)
 	}
@@ -193,6 +191,10 @@ func (d *Disclosure) addVaultShares(q *Query, h *Holding) {
 		if d.Parts[k].Verdict == Allowed {
 			bases = append(bases, h.commitment(index).R)
 		}
+	}
+	if h.Listed {
+		d.vaultBase = &bases[0]
+		return
 	}
 	points := decodeAll(bases)
 	partials := h.Vault.Apply(points)
