@@ -204,6 +204,12 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The ledger has no audit key, so a third of any one committee can open every trade.", runbook: No audit key}
+      - alert: SealedNoUsableDeposit
+        # One node that has a copy is enough, since the others get theirs from it.
+        expr: max(sealed_node_deposit_usable) == 0 and max(sealed_node_epoch) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The ledger has no usable deposit, so a loss of the dealers' secrets may make every trade unreadable.", runbook: No usable deposit}
       - alert: SealedSeatSlow
         expr: rate(sealed_gateway_missed_batches_total[5m]) > 0.1
         for: 10m

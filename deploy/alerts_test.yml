@@ -376,6 +376,20 @@ tests:
         eval_time: 65m
         exp_samples: [{labels: '{instance="bare"}', value: 1}]
 
+  # One node has the deposit for the first ten minutes, and then its operators leave.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_epoch{instance="a"}', values: 9x80}
+      - {series: 'sealed_node_deposit_usable{instance="a"}', values: 1x10 0x69}
+      - {series: 'sealed_node_deposit_usable{instance="b"}', values: 0x80}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SealedNoUsableDeposit", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SealedNoUsableDeposit", alertstate="firing"})
+        eval_time: 75m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # A burst is shed and retried.
   - interval: 1m
     input_series:

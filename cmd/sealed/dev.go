@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"text/tabwriter"
 	"time"
 
@@ -57,6 +60,10 @@ func (c *devUp) Run(ctx context.Context) error {
 		len(cluster.Nodes()), len(cluster.Genesis.Gateways), cluster.Genesis.Size())
 	if err := cluster.Up(ctx); err != nil {
 		return err
+	}
+	backup := depositCommand{genesisFlag: genesisFlag{Genesis: filepath.Join(c.Dir, "genesis.json")}, Out: filepath.Join(c.Dir, "deposit")}
+	if err := backup.write(ctx, io.Discard); err != nil {
+		return errors.Join(err, cluster.Down())
 	}
 	fmt.Fprintf(os.Stderr, "Ready. Try: sealed submit --profile %s --to m1 FILE\n", cluster.ProfileDir("m0"))
 	return nil

@@ -34,6 +34,7 @@ type commands struct {
 
 	Verify    verifyCommand    `cmd:"" group:"Anyone" help:"Check a receipt or a disclosure, with no network."`
 	Anchor    anchorCommand    `cmd:"" group:"Anyone" help:"Write the list of the ledger's committees, against which receipts can be checked."`
+	Deposit   depositCommand   `cmd:"" group:"Anyone" help:"Write the public file from which operators can recover the vault key."`
 	Log       logCommand       `cmd:"" group:"Anyone" help:"Print one node's order of saved trades."`
 	Audit     auditCommand     `cmd:"" group:"Anyone" help:"Check one node's whole ledger, draws and handovers from genesis."`
 	Decrees   decreesCommand   `cmd:"" group:"Anyone" help:"List what genesis and every decree since have done, such as who ever held a grant."`

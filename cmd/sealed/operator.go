@@ -20,13 +20,14 @@ import (
 )
 
 type operatorCommands struct {
-	Init       operatorInit     `cmd:"" help:"Make an operator's key and descriptor."`
-	AddNode    addNode          `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
-	AddGateway addGateway       `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
-	SetSite    operatorSetSite  `cmd:"" help:"Say in the descriptor at which site nodes and gateways run."`
-	Reset      operatorReset    `cmd:"" help:"Give a node that is locked out a new key. It needs no network."`
-	Reveal     operatorReveal   `cmd:"" help:"Agree to the terms, and print this operator's random value for the draw of the founders."`
-	Recommit   operatorRecommit `cmd:"" help:"Commit to a new random value, for a ceremony that starts again."`
+	Init        operatorInit        `cmd:"" help:"Make an operator's key and descriptor."`
+	AddNode     addNode             `cmd:"" help:"Make a node's key and config file, and list it in the descriptor."`
+	AddGateway  addGateway          `cmd:"" help:"Make a gateway's key and config file, and list it in the descriptor."`
+	SetSite     operatorSetSite     `cmd:"" help:"Say in the descriptor at which site nodes and gateways run."`
+	Reset       operatorReset       `cmd:"" help:"Give a node that is locked out a new key. It needs no network."`
+	OpenDeposit operatorOpenDeposit `cmd:"" help:"Open this operator's part of the deposit, for salvage. It needs no network."`
+	Reveal      operatorReveal      `cmd:"" help:"Agree to the terms, and print this operator's random value for the draw of the founders."`
+	Recommit    operatorRecommit    `cmd:"" help:"Commit to a new random value, for a ceremony that starts again."`
 }
 
 type folderFlag struct {

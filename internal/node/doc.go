@@ -145,6 +145,9 @@
 //   - spare. Holds: The node's keys, encrypted to its operator's key, for a reset. If it is lost: Written again
 //     from the key file.
 //
+//   - deposit-1. Holds: The public deposit of the vault key that epoch 1 made (node/depositor). If it is lost:
+//     Gathered again from other nodes.
+//
 //   - places. Holds: The paths at which the key file has lain, beside which twins may be left. If it is lost:
 //     Made afresh.
 //

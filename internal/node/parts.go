@@ -16,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/node/consensus"
 	"tidewater.example/sealed/internal/node/custody"
+	"tidewater.example/sealed/internal/node/depositor"
 	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
@@ -180,6 +181,8 @@ type node struct {
 	backfill *backfill
 	dealer   *dealer
 	keeper   *custody.Keeper
+
+	depositor *depositor.Depositor
 }
 
 func newNode(self sign.PublicKey) *node {

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/ops/salvage"
+	"tidewater.example/sealed/internal/ops/status"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/config"
+)
+
+type depositCommand struct {
+	genesisFlag
+	Out     string        `required:"" placeholder:"FILE" help:"The file to make. It is public; back it up with genesis."`
+	Timeout time.Duration `default:"1m" help:"How long to keep trying while the dealers have yet to deposit."`
+}
+
+func (c *depositCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return c.write(ctx, os.Stdout)
+}
+
+func (c *depositCommand) write(ctx context.Context, out io.Writer) error {
+	return c.observe(func(o *status.Observer) error {
+		s, err := o.SettledSurvey(ctx)
+		if err != nil {
+			return err
+		}
+		d, report := o.Deposit(ctx)
+		for d == nil && len(s.Committee.AuditEras) > 0 && follow.Sleep(ctx, 250*time.Millisecond) {
+			if again, r := o.Deposit(ctx); again != nil || ctx.Err() == nil { // an answer cut short says nothing
+				d, report = again, r
+			}
+		}
+		if d == nil {
+			return code.Unavailable.Errorf("the ledger has no whole deposit: %s", report.Problem)
+		}
+		if err := salvage.SaveDeposit(c.Out, d); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%s holds the deposit of epoch %d. The operators of any %d of its seats can open it:\n", c.Out, report.Epoch, report.Needed)
+		for _, name := range slices.Sorted(maps.Keys(report.Operators)) {
+			fmt.Fprintf(out, "  %s has %d\n", committee.Printable(name), report.Operators[name])
+		}
+		if !report.Usable {
+			return code.Unavailable.Errorf("keep that file, but %s", report.Problem)
+		}
+		return nil
+	})
+}
+
+type depositFlags struct {
+	Genesis string `required:"" placeholder:"FILE" help:"The ledger's genesis file."`
+	Deposit string `required:"" placeholder:"FILE" help:"From sealed deposit, or a file deposit-EPOCH of any node's data folder."`
+}
+
+type operatorOpenDeposit struct {
+	folderFlag
+	depositFlags
+	Out string `xor:"result" required:"" placeholder:"FILE" help:"The secret file to make, for sealed salvage. Make it only once the ledger is lost for good."`
+
+	// Check is how an operator rehearses without making a secret that it would then have to destroy.
+	Check bool `xor:"result" required:"" help:"Only say how many seats the key opens, and write nothing."`
+}
+
+func (c *operatorOpenDeposit) Run() error {
+	g, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return err
+	}
+	d, err := salvage.LoadDeposit(g, c.Deposit)
+	if err != nil {
+		return err
+	}
+	key, err := config.LoadKey(c.Dir.KeyPath())
+	if err != nil {
+		return err
+	}
+	part, n := d.Open(key), d.Committee.Size()
+	if len(part.SubShares) == 0 {
+		return code.NotAuthorized.Errorf("%s opens no seat of the deposit of epoch %d; if this operator had another key then, use that", c.Dir.KeyPath(), part.Epoch)
+	}
+	fmt.Printf("This key opens %d of the deposit's %d seats, and salvage takes %d.\n", part.Seats().Len(), n, n.Threshold())
+	if !d.Whole() {
+		fmt.Printf("This copy has only %d good dealings, and a whole one has %d. Look for another.\n", d.Dealers().Len(), n.Quorum())
+	}
+	if c.Check {
+		return nil
+	}
+	if err := config.Create(c.Out, wire.Marshal(part), 0o600); err != nil {
+		return err
+	}
+	_, err = fmt.Printf("Wrote %s. Parts for %d seats give the vault key, so hand it over in person, and keep no copy.\n", c.Out, n.Threshold())
+	return err
+}
