@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/node/permit"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ibft"
@@ -29,6 +31,8 @@ type modelDealer struct {
 	onVolume        [2]bool
 	offered, seated uint64
 	ofD4cfc1f8      bool // which took no folder for a stand-in
+
+	level *catchup.Place // as in a catchup.Planner
 
 	// As in an ibft.Machine.
 	record           *signing.Store
@@ -121,7 +125,7 @@ func (d *modelDealer) keep() error {
 // follow fetches the blocks up to a height, and more if the node knows that it has held them. It has then caught up.
 func (d *modelDealer) follow(height uint64) error {
 	floor := signing.SignedHeight(d.FS, d.engineDir())
-	for v := d.now(); v.Tip.Height < height || v.Tip.Height+1 < floor || d.rolledBack(v); v = d.now() {
+	for v := d.now(); v.Tip.Height < height || v.Tip.Height+1 < floor || d.rolledBack(v) || d.level == nil && !d.mayBeLevel(); v = d.now() {
 		if v.Tip.Height == d.sealed {
 			d.breaks("it waits for block %d, which nobody has sealed", d.sealed+1)
 			return nil
@@ -132,15 +136,23 @@ func (d *modelDealer) follow(height uint64) error {
 			return err
 		}
 	}
-	wasUnsure := d.mark.Mark().Unsure
-	if err := errors.Join(d.keep(), d.confirmWatermark(d.now())); err != nil {
-		return err
+	now := d.place()
+	if d.mayBeLevel() && (d.level == nil || d.mark.Mark().Unsure && d.level.Epoch != now.Epoch) {
+		d.level = &now
 	}
-	if n := len(d.cast); wasUnsure && !d.mark.Mark().Unsure && n > 0 && d.cast[n-1].epoch > max(d.seated, d.now().Committee.Epoch) {
-		d.excused = true // bug 960
+	if err := errors.Join(d.keep(), d.confirmWatermark(*d.level, now)); err != nil {
+		return err
 	}
 	return d.matchEngine()
 }
+
+func (d *modelDealer) place() catchup.Place {
+	v := d.now()
+	return catchup.Place{Epoch: v.Committee.Epoch, Height: v.Tip.Height, MayClose: slices.Contains(d.closings, v.Tip.Height+1)}
+}
+
+// mayBeLevel reports whether a quorum of the committee that the dealer knows may be no further along. It may lack its last block.
+func (d *modelDealer) mayBeLevel() bool { return d.place().Height+1 >= d.sealed || d.place().MayClose }
 
 func (d *modelDealer) matchEngine() (err error) {
 	v := d.now()

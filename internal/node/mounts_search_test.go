@@ -151,6 +151,18 @@ func TestNoLossAroundAHandoverMakesADealerSignTwice(t *testing.T) {
 		{{starts}, {startsBehind}},
 		{{resets, catchesUp, votes}},
 	}, nil, func(history []event) { w.after(history).report(t) })
+
+	// The new committee has gone further than two blocks of abstaining would reach, and the dealer hears of it bit by bit.
+	everyChoice([][][]event{
+		{{starts, votes, handsOver, backsUp}},
+		{nil, {keysMove}, {dataMoves}},
+		{{catchesUp, block, block, block, block, votes, stops, volumesReturn}},
+		{{getsOldData}, {losesData}},
+		{nil, {losesMark}, {losesKeyFolder}},
+		{{startsAnEpochBehind}},
+		{{resets, fetchesOne}, {fetchesOne, resets}, {resets, stops, startsAnEpochBehind, fetchesOne}},
+		{{catchesUp, votes}},
+	}, nil, func(history []event) { w.after(history).report(t) })
 }
 
 func TestADealerThatTookItsSeatWithoutItsKeyFolderVotesOnceThatIsBack(t *testing.T) {
@@ -164,11 +176,17 @@ func TestADealerThatTookItsSeatWithoutItsKeyFolderVotesOnceThatIsBack(t *testing
 
 func TestTheAbstentionForALostWatermarkReachesIntoTheNextEpoch(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 960, `it may sign twice`, func(t *testing.T) {
-		w, _ := mountRoots(t)
-		w.strict = true
-		w.after([]event{starts, handsOver, backsUp, catchesUp, votes, stops, getsOldData, losesKeyFolder, startsBehind, resets, catchesUp}).report(t)
-	})
+	w, _ := mountRoots(t)
+	w.strict = true
+	voted, lost := []event{starts, handsOver, backsUp, catchesUp}, []event{votes, stops, getsOldData, losesKeyFolder}
+	for _, history := range [][]event{
+		slices.Concat(voted, lost, []event{startsBehind, resets, catchesUp}),
+		// Two blocks of abstaining would not reach this vote.
+		slices.Concat(voted, []event{block, block, block, block}, lost, []event{startsAnEpochBehind, resets, fetchesOne, catchesUp}),
+		slices.Concat(voted, []event{block, block, block, block}, lost, []event{startsAnEpochBehind, fetchesOne, resets, catchesUp}),
+	} {
+		w.after(history).report(t)
+	}
 }
 
 func TestNoRandomHistoryOfMountsMakesADealerSignTwice(t *testing.T) {
@@ -177,9 +195,12 @@ func TestNoRandomHistoryOfMountsMakesADealerSignTwice(t *testing.T) {
 		tends, block, block, handsOver, catchesUp, dataMoves, dataMoves, keysMove, keysMove, backsUp}
 	losses := []event{getsOldData, losesData, losesKey, losesMark, losesKeyFolder, resets}
 	fresh, upgraded := mountRoots(t)
-	for seed := range uint64(*mountSeeds) {
+	for seed := range uint64(*mountSeeds * 5 / 4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		root, events := []*mountWorld{fresh, fresh, upgraded}[random.IntN(3)], slices.Clone(usual)
+		if seed >= uint64(*mountSeeds) { // a quarter more, in which blocks may come late
+			events = append(events, startsAnEpochBehind, startsAnEpochBehind, fetchesOne, fetchesOne)
+		}
 		for _, loss := range losses { // each history has only some kinds, or most would end in abstaining
 			if random.IntN(3) == 0 {
 				events = append(events, loss)

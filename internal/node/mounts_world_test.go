@@ -25,7 +25,7 @@ const dataSide, keySide = 0, 1
 //   - A founder loses both folders in epoch 0.
 //   - The key's volume moves twice within one start, or leaves just as the keeper writes the key file.
 //
-// One more limit, and bug 960, can only be told as a history unfolds. They set excused.
+// One more limit can only be told as a history unfolds. It sets excused.
 type mountWorld struct {
 	genesis *genesis.Genesis
 	mounts  [2]*mountPoint
@@ -39,7 +39,7 @@ type mountWorld struct {
 	keyVolumeIsDead bool // the node has taken a reset beneath it
 	seatedAway      bool // it took its last seat without one of its volumes
 	mayWait         bool // something has happened for which a dealer may abstain on its true files
-	excused         bool // it has met a limit or an open bug
+	excused         bool // it has met a limit
 	strict          bool // nothing is excused
 	story           []string
 	broken          string
@@ -187,6 +187,14 @@ var (
 			m.volume.mem, m.beneath.mem, m.failed = m.volume.mem.Crash(), m.beneath.mem.Crash(), false
 		}
 		return nil
+	}}
+
+	// The last committee lacks its closing block, however far the next has gone.
+	startsAnEpochBehind = event{"starts an epoch behind", whileStopped, func(w *mountWorld) error {
+		return w.start(new(modelDealer), false, w.sealed+1-w.closings[len(w.closings)-1])
+	}}
+	fetchesOne = event{"fetches one block", whileRunning, func(w *mountWorld) error {
+		return w.dealer.follow(min(w.sealed, w.dealer.now().Tip.Height+1))
 	}}
 
 	votes = event{"votes", whileRunning, func(w *mountWorld) error { return w.dealer.vote() }}

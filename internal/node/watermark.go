@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/node/catchup"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -65,13 +66,14 @@ func (rp *replica) loadWatermark(folder watermark.Folder, keeper keyKeeper) (err
 	return err
 }
 
-// confirmWatermark ends the doubt after a lost watermark, for a node that has caught up. A stand-in waits for a key.
-func (fo *follower) confirmWatermark(v *view) error {
-	if !fo.mark.Mark().Unsure || fo.mark.StandsIn() {
+// confirmWatermark ends the doubt after a lost watermark, once a survey bounds what the node can have signed.
+// A stand-in waits for a key.
+func (fo *follower) confirmWatermark(level, now catchup.Place) error {
+	if !fo.mark.Mark().Unsure || fo.mark.StandsIn() || !level.Bounds(now) {
 		return nil
 	}
 	defer fo.changed.raise()
-	return fo.mark.Confirm(v.Committee.Epoch)
+	return fo.mark.Confirm(now.Epoch)
 }
 
 // hold raises the watermark to a state whose blocks are durable. It comes before anyone is told of them.

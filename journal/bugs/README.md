@@ -680,7 +680,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [872](872-a-block-sealed-late-taught-no-wait.md) | A block that was sealed in a later round taught the waits nothing | fixed |
 | [958](958-a-volume-that-left-amid-a-start.md) | A key volume that left amid a start forked the order | fixed |
 | [959](959-a-seat-taken-without-the-key-folder.md) | A dealer that took its seat without its key folder abstains once that is back | open |
-| [960](960-an-abstention-stops-at-the-epochs-end.md) | The abstention for a lost watermark does not reach into the next epoch | open |
+| [960](960-an-abstention-stops-at-the-epochs-end.md) | The abstention for a lost watermark does not reach into the next epoch | fixed |
 | [970](970-a-cursor-passed-discarded-output.md) | A cursor passed trades that nobody had got | fixed |
 | [971](971-the-cursor-of-another.md) | A watch took another member's or ledger's cursor | fixed |
 | [972](972-a-watch-sees-half-a-void.md) | A watch saw only half of a void | fixed |

@@ -11,6 +11,7 @@ const (
 	actionsGo    = "internal/node/consensus/actions.go"
 
 	mountOrders = "node.TestNoOrderOfMountsMakesADealerSignTwice"
+	mountLosses = "node.TestNoLossAroundAHandoverMakesADealerSignTwice"
 	ibftChaos   = "protocol/ibft.TestChaosNeitherForksNorHalts"
 	ibftBugs    = "protocol/ibft.TestTheScenariosOfCometBFTsBugsResumeWithinTenSeconds"
 	ibftGather  = "protocol/ibft.TestLiarsThatGatherQuorumsCostNoHonestTurn"
@@ -70,6 +71,8 @@ var orderingFlaws = []flaw{
 	{"the upgrade stays in the last round", []edit{{signingDir + "comet.go", "last.round+1", "last.round"}}, "storage/signing.TestPowerFailsAtEveryWriteOfTheImport"},
 	{"the old build can open the watermark", []edit{{"internal/storage/watermark/watermark.go", "ownerOf(digest.FencedWatermark,", "ownerOf(digest.Watermark,"}}, "storage/watermark.TestOpeningAWatermarkFencesTheOldBuildOut"},
 	{"a stand-in for the watermark is confirmed", []edit{{"internal/node/watermark.go", " || fo.mark.StandsIn()", ""}}, mountOrders},
+	{"a survey speaks for the next committee", []edit{{"internal/node/catchup/place.go", "p.Epoch == now.Epoch && ", ""}}, mountLosses},
+	{"a survey is trusted just before a closing block", []edit{{"internal/node/catchup/place.go", "!p.MayClose ||", "true ||"}}, mountLosses},
 	{"a stand-in takes the votes of a running dealer", []edit{{watermarkDir + "displaced.go", "case f.keeper.KeysAreAway():", "case f.keeper.KeysAreAway() && err != nil:"}}, mountOrders},
 	{"a start goes on in another folder", []edit{{watermarkDir + "folder.go", "disk.Named(d.fs, path, d.was)", "error(nil)"}}, "node.TestNoMishapAtAnyCallMakesADealerSignTwice"},
 	{"a start tells of an old lock", []edit{{actionsGo, "r.Lock.Votes != last.Lock.Votes", "r != last"}}, "node/consensus.TestAStartDoesNotTellOfAnOldLockAgain"},

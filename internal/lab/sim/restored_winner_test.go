@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/net/remote"
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/watermark"
@@ -86,5 +87,64 @@ func TestAWinnerRestoredWithoutItsWatermarkHelpsNoLiarToFork(t *testing.T) {
 				t.Errorf("the winner has another block %d", want.Height)
 			}
 		}
+	})
+}
+
+// A winner votes for a while, and goes back to before the closing block without its watermark. It then hears only from
+// dealers that lack that block, and later from one that has the first few of the new epoch. Copies of their disks play them.
+func TestAWinnerThatLostItsWatermarkDoesNotTakeTheOldCommitteesWordForTheNewEpoch(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		winner, others := nodes[0], nodes[1:]
+		r.earnANotice()
+		r.callRound()
+		r.require("the notice", func() bool {
+			return !slices.ContainsFunc(nodes, func(p *Process) bool { return p.Status().Progress.Phase != handover.Notice })
+		})
+		old := winner.Status().Epoch
+		backUpAll := func(ps []*Process) (restore func()) {
+			var restores []func()
+			for _, p := range ps {
+				restores = append(restores, backUp(p))
+			}
+			return func() {
+				for _, restore := range restores {
+					restore()
+				}
+			}
+		}
+		runOn := func() {
+			startAll(nodes)
+			r.require("the new epoch", func() bool { s := winner.Status(); return s.Voting && s.TipEpoch > old })
+			for range 3 {
+				must(t, r.save(time.Minute))
+			}
+		}
+		beforeClosing := backUpAll(nodes)
+		runOn()
+		earlyInTheEpoch := backUpAll(others[:1])
+		backUpAll(nodes)
+		runOn()
+		current := backUpAll(others)
+
+		beforeClosing()
+		winner.Tamper(func(files disk.FS) { must(t, files.Remove(r.KeyPath(winner.Process)+watermark.Suffix)) })
+		heal := c.Network.Cut(func(from, to netip.Addr) bool { return from != winner.IP && to != winner.IP })
+		startAll(nodes)
+		r.require("the winner's survey", func() bool { return winner.Status().CaughtUp })
+		earlyInTheEpoch()
+		others[0].Start()
+		r.require("the closing block", func() bool { return winner.Status().TipEpoch > old })
+		if r.within(time.Minute, func() bool { return winner.Status().Voting }) {
+			t.Fatalf("the winner votes again at heights at which it has voted\n%s", r.describe())
+		}
+
+		current()
+		heal()
+		startAll(others)
+		r.require("the winner's vote", func() bool { return winner.Status().Voting })
+		others[0].Crash()
+		r.mustResume()
 	})
 }

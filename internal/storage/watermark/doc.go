@@ -32,7 +32,8 @@
 // The watermark is lost if neither slot has an intact copy, or if the file is missing although the other files show
 // a block, a seat or a signature, or the key is missing too. The node then begins a new one that is unsure, which a restart does not change.
 // It tells no height and does not count itself, so it needs a quorum of other dealers to catch up, or f + 1 to
-// answer. In the epoch that then sits it abstains for two blocks. If the folder had no key either, the true watermark
+// answer. If the next block may close the epoch, it stays unsure until it has that block, and asks the new committee if it did.
+// In the epoch that then sits it abstains for two blocks. If the folder had no key either, the true watermark
 // may only be away, and would miss every vote. So the new one stays unsure, and the node does not vote, until it has a key.
 // So it is with one that is found with no key beside it, and knows nothing of the last seat that the node's secrets show.
 // A start fails with [ErrMoved] if a volume comes or goes between its look for the key and its opening of the watermark.

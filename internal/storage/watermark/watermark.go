@@ -172,8 +172,8 @@ func (f *File) Begin(epoch uint64) error {
 	})
 }
 
-// Confirm ends the doubt after a loss of the watermark, once the node has caught up in an
-// epoch. What it has signed in that epoch stays unknown.
+// Confirm ends the doubt after a loss of the watermark, once the node knows that it has signed
+// in no later epoch than this. What it has signed in that epoch stays unknown.
 func (f *File) Confirm(epoch uint64) error {
 	return f.change(func(m *Mark) durability {
 		if !m.Unsure {
