@@ -80,7 +80,10 @@ type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Split []byte                 `protobuf:"bytes,1,opt,name=split,proto3" json:"split,omitempty"`
 	// The epoch after the split's, if the caller holds the hint of its committee.
-	HintedEpoch   uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
+	HintedEpoch uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
+	// Allows a short receipt, which has the block's seal and not the batch's certificate. The gateway gives one only
+	// if this call saves the trade, since the caller may have to read a trade that was saved before.
+	ShortReceipt  bool `protobuf:"varint,3,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +130,13 @@ func (x *SubmitRequest) GetHintedEpoch() uint64 {
 		return x.HintedEpoch
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetShortReceipt() bool {
+	if x != nil {
+		return x.ShortReceipt
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -1887,10 +1897,11 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x17sealed/v1/gateway.proto\x12\tsealed.v1\"C\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"H\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"m\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05split\x18\x01 \x01(\fR\x05split\x12!\n" +
-	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\"\x93\x01\n" +
+	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\x12#\n" +
+	"\rshort_receipt\x18\x03 \x01(\bR\fshortReceipt\"\x93\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12$\n" +
 	"\x0ehint_within_ms\x18\x02 \x01(\rR\fhintWithinMs\x12\x1e\n" +

@@ -221,6 +221,9 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 		return nil, err
 	}
 	receipt, err := f.receipt(s.Commitment.ID())
+	if err == nil && unsaved != nil && r.ShortReceipt && f.get().receipt == nil {
+		receipt, err = shortened(receipt)
+	}
 	response := &api.SubmitResponse{Receipt: receipt}
 	return response, cmp.Or(err, n.give(f.world, response))
 }

@@ -21,6 +21,9 @@ import (
 // A Receipt proves that a trade is saved: a quorum of dealers signed the block
 // that gives it its position, and a quorum signed that they hold valid shares of it.
 // It says nothing of the trade's contents or parties.
+//
+// The receipt of a trade that the call has just saved is short: it has the signatures of the block, whose signers
+// have checked those for the shares. A full one has both. Lookup always gives that, and so does [Member.WithFullReceipts].
 type Receipt struct {
 	ID       ID
 	Position uint64
@@ -86,6 +89,43 @@ func (l *Ledger) noteSealed(height uint64) {
 	}
 }
 
+// IsShort reports whether the receipt leaves out the signatures with which dealers acknowledged their shares.
+func (r *Receipt) IsShort() bool { return r.verified != nil && r.verified.IsShort() }
+
+// WithFullReceipts returns a copy of the member whose new trades get full receipts, which name the dealers that hold valid shares.
+//
+// That is off because a full receipt has over twice the bytes of a short one, and takes twice as long to check. Use it to
+// keep or count each dealer's own signature for its share. See journal/short-receipts.md.
+func (m *Member) WithFullReceipts() *Member {
+	copied := *m
+	copied.inFull = true
+	return &copied
+}
+
+// fullReceiptFrom is receiptFrom for an answer that must not be short.
+func (l *Ledger) fullReceiptFrom(ctx context.Context, g *gateway, as *api.Credential, id ID, proof []byte) (*Receipt, error) {
+	r, err := l.receiptFrom(ctx, g, as, id, proof)
+	if err == nil && r.IsShort() {
+		return nil, code.BadReceipt.Errorf("the gateway has sent a short receipt in place of a full one")
+	}
+	return r, err
+}
+
+// inFullAt returns the full form of a receipt, which it takes to read the trade. It asks a gateway only if the receipt is short.
+func (m *Member) inFullAt(ctx context.Context, g *gateway, r *Receipt) (*ledger.Receipt, error) {
+	if !r.IsShort() {
+		return r.verified, nil
+	}
+	full, err := m.lookupAt(ctx, g, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	if full == nil || full.verified.Header != r.verified.Header || full.Position != r.Position {
+		return nil, code.Unavailable.Errorf("the gateway does not show trade %v in block %d, where its receipt puts it", r.ID, r.Height)
+	}
+	return full.verified, nil
+}
+
 // Proof returns the receipt in the ledger's own encoding, without the proof of its committee.
 // The caller must not change it.
 func (r *Receipt) Proof() []byte { return r.proof }
@@ -108,7 +148,7 @@ type receiptFile struct {
 const receiptFileVersion = 2
 
 // MarshalJSON includes the proof of the receipt's committee, so that VerifyReceipt needs
-// nothing but genesis. At 64 dealers it takes about 30 KB, whatever the ledger's age.
+// nothing but genesis. At 64 dealers it takes at most about 30 KB, whatever the ledger's age.
 func (r Receipt) MarshalJSON() ([]byte, error) {
 	if r.verified == nil {
 		return nil, errUnverified

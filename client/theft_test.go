@@ -22,7 +22,6 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/crypto/merkle"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/protocol/attest"
@@ -162,7 +161,7 @@ func (p *thief) forgesEpoch(s *site, early *readtest.Block, version uint32, epoc
 		b := &ledger.Block{Header: r.Header, Body: ledger.Body{Entries: []ledger.Entry{entry}}}
 		h := &b.Header
 		h.Epoch, h.Height = next.Epoch, next.First
-		h.EntriesRoot = merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(h.First), wire.Marshal(&entry))}).Root()
+		h.EntriesRoot = entry.Leaf(m.Form, h.First)
 		b.Seal = sealtest.Sign(ledger.SealChain(id, next), keys, h.Height, wire.Marshal(h), nil)
 		return ledger.NewIssuer(scope, b, 0, m).Receipt(0), nil
 	}))

@@ -53,6 +53,8 @@ type place struct {
 
 func (p place) receipt() []byte { return p.entry.issuer().Receipt(p.index) }
 
+func (p place) shortReceipt() []byte { return p.entry.issuer().ShortReceipt(p.index) }
+
 func newRecent() *recent {
 	return &recent{grown: make(chan struct{}), places: make(map[share.ID]place)}
 }

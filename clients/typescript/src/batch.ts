@@ -3,7 +3,7 @@
 import { commitmentDigest, FIRST_FORM, type Form, pieceSize, readCommitment, type Scope } from "./commitment.js";
 import { encodeRows, fingerprint, FINGERPRINT_SIZE } from "./erasure.js";
 import { quorum, threshold, validSeats, verify } from "./group.js";
-import { type Bytes, decode, type Decoder, ensure, equal, H, join, pathRoot, range, treeRoot, u64, u8 } from "./wire.js";
+import { type Bytes, decode, type Decoder, ensure, equal, H, H4, join, pathRoot, range, treeRoot, u32, u64, u8 } from "./wire.js";
 
 const MAX_TRADES = 1024;
 const RUN_LENGTH = 8;
@@ -39,19 +39,35 @@ export function readBatchHeader(d: Decoder) {
   return h;
 }
 
-export const readCertificate = (d: Decoder) => ({
+/** The fields of a keyed batch's header that place a trade. A short receipt has only these, and the digest of the whole. */
+export const readOutline = (d: Decoder) => ({
+  keyed: true,
+  roster: d.u64(),
   epoch: d.u64(),
-  batch: d.hash(),
   count: d.u32(MAX_TRADES),
-  acks: d.list(64, () => ({ seat: d.u8(63), refused: readBitmap(d), signature: d.fixed(64) })),
+  manifestRoot: d.hash(),
 });
+
+export const keyedBatchId = (ledger: Bytes, { roster, epoch, count, manifestRoot }: ReturnType<typeof readOutline>, whole: Bytes) =>
+  H4("batch", ledger, u64(roster), u64(epoch), u32(count), manifestRoot, whole);
+
+export const batchId = (ledger: Bytes, header: BatchHeader) =>
+  header.keyed ? keyedBatchId(ledger, header, H4("batch-header", header.encoded)) : H("batch", ledger, header.encoded);
+
+export const readCertificate = (d: Decoder) =>
+  d.keep(() => ({
+    epoch: d.u64(),
+    batch: d.hash(),
+    count: d.u32(MAX_TRADES),
+    acks: d.list(64, () => ({ seat: d.u8(63), refused: readBitmap(d), signature: d.fixed(64) })),
+  }));
 
 export type Certificate = ReturnType<typeof readCertificate>;
 
 export function checkCertificate(scope: Scope, signingKeys: Bytes[], header: BatchHeader, { epoch, batch, count, acks }: Certificate) {
   const step = (holds: boolean, reason: string) => ensure(holds, "bad_batch", reason);
   step(epoch === scope.epoch && header.epoch === epoch && header.columnRoots.length === scope.seats, "the batch is for another committee");
-  step(count === header.count && equal(batch, H("batch", scope.ledger, header.encoded)), "the batch is not the one certified");
+  step(count === header.count && equal(batch, batchId(scope.ledger, header)), "the batch is not the one certified");
   step(acks.length >= quorum(scope.seats), "the certificate has too few acks");
   acks.forEach(({ seat, refused, signature }, k) => {
     step(seat < scope.seats && (k === 0 || seat > acks[k - 1].seat), `the ack of seat ${seat} is out of place`);

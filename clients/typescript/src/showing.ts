@@ -2,7 +2,7 @@
 
 import type { Committee } from "./committees.js";
 import type { Service } from "./gateway.js";
-import type { Proof } from "./verifier.js";
+import type { SealedHeader } from "./verifier.js";
 import { type Bytes, join } from "./wire.js";
 
 /** The latest block that a verified receipt has shown. No earlier seal can be lacking, since its voters have the blocks before it. */
@@ -10,7 +10,7 @@ export class LastBlock {
   #last?: { epoch: number; height: number; sealed: Bytes; trades: Set<string> };
 
   /** Takes a trade's verified proof. The epoch counts first, since the stolen keys of an old one can seal any height. */
-  note(id: string, { header, seal }: Proof) {
+  note(id: string, { header, seal }: SealedHeader) {
     const { epoch, height } = header;
     const later = this.#last ? epoch - this.#last.epoch || height - this.#last.height : 1;
     if (later > 0) this.#last = { epoch, height, sealed: join(header.encoded, seal.encoded), trades: new Set() };

@@ -21,7 +21,7 @@ import { parseKey, parseScalar, verify } from "../src/group.js";
 import { verifyReceipt } from "../src/member.js";
 import { checkSeal, readSeal } from "../src/seal.js";
 import { parseSummary } from "../src/summary.js";
-import { parseProof, parseRegistryProof, Verifier } from "../src/verifier.js";
+import { parseAnyProof, parseProof, parseRegistryProof, Verifier } from "../src/verifier.js";
 import { scopeOf, vectors } from "./vectors.js";
 import { base64, type Bytes, decode, H, hex, join, range, unhex } from "../src/wire.js";
 
@@ -110,7 +110,7 @@ keyed.committees.forEach((committee: string) => keyedVerifier.committees.advance
 
 for (const { name, failure, id, position, receipt } of keyed.receipts) {
   test(`keyed receipt: ${name}`, () => {
-    const check = () => keyedVerifier.receipt(parseProof(unhex(receipt)));
+    const check = () => keyedVerifier.receipt(parseAnyProof(unhex(receipt)));
     if (failure) return assert.throws(check, { code: "bad_receipt", message: messages[failure] });
     assert.deepEqual([check().id, check().position], [id, position]);
   });
@@ -118,7 +118,13 @@ for (const { name, failure, id, position, receipt } of keyed.receipts) {
 
 test("a keyed receipt is the same in JSON and in binary, and every byte of it matters", () => {
   assert.deepEqual(verifyReceipt(keyedGenesis, unhex(keyed.binary)).toJSON(), keyed.file);
-  everyByteMatters(unhex(keyed.receipts[0].receipt), "bad_receipt", (changed) => keyedVerifier.receipt(parseProof(changed)));
+  everyByteMatters(unhex(keyed.receipts[0].receipt), "bad_receipt", (changed) => keyedVerifier.receipt(parseAnyProof(changed)));
+});
+
+test("every byte of a short receipt matters, and it does not pass for a full one", () => {
+  const short = unhex(keyed.receipts.find(({ name }: { name: string }) => name === "short").receipt);
+  everyByteMatters(short, "bad_receipt", (changed) => keyedVerifier.receipt(parseAnyProof(changed)));
+  assert.throws(() => parseProof(short), { code: "bad_receipt", message: /short/ });
 });
 
 test("every byte of a receipt matters", () => everyByteMatters(valid, "bad_receipt", (changed) => verifier.receipt(parseProof(changed))));

@@ -118,6 +118,10 @@ func (l *Load) sendTwice(ctx context.Context, s submission, entry history.Trade)
 // save returns the entry with what its receipt says.
 func (l *Load) save(ctx context.Context, author *client.Member, s submission, entry history.Trade) (history.Trade, error) {
 	ctx, timer := timeCalls(ctx)
+	isKept := entry.Index%receiptEvery == 0 && entry.Kind != history.Cancel
+	if isKept { // the check counts its holders
+		author = author.WithFullReceipts()
+	}
 	receipt, err := s.save(ctx, author)
 	entry.Calls = timer.read()
 	if err != nil {
@@ -128,7 +132,7 @@ func (l *Load) save(ctx context.Context, author *client.Member, s submission, en
 	}
 	entry.Position = receipt.Position
 	l.sawPosition(entry.Position)
-	if entry.Index%receiptEvery == 0 && entry.Kind != history.Cancel {
+	if isKept {
 		text, err := json.Marshal(receipt)
 		if err != nil {
 			return entry, err

@@ -101,6 +101,9 @@ func (h *Header) CheckForm(want share.Form) error {
 
 // ID returns what dealers acknowledge.
 func (h *Header) ID(ledger digest.Hash) ID {
+	if h.Form == share.KeyedForm {
+		return h.KeyedID(ledger, h.Digest())
+	}
 	return digest.Sum(digest.BatchID, ledger[:], wire.Append(make([]byte, 0, 3<<10), h))
 }
 

@@ -147,24 +147,24 @@ func (b *Block) checkBody() error {
 	return nil
 }
 
-// summarize fills in the part of the header that follows from the body.
-func (b *Block) summarize() {
+// summarize fills in the part of the header that follows from the body, in an epoch that takes trades of this form.
+func (b *Block) summarize(form share.Form) {
 	h := &b.Header
 	h.Trades, h.Entries = 0, len(b.Body.Entries)
 	for i := range b.Body.Entries {
 		h.Trades += b.Body.Entries[i].Counted.Len()
 	}
-	h.EntriesRoot = b.entryTree().Root()
+	h.EntriesRoot = b.entryTree(form).Root()
 	h.Body = b.Body.digest()
 	if b.Body.Next != nil {
 		h.Next = b.Body.Next.Hash()
 	}
 }
 
-func (b *Block) entryTree() merkle.Tree {
+func (b *Block) entryTree(form share.Form) merkle.Tree {
 	leaves := make([]digest.Hash, len(b.Body.Entries))
 	for i, a := range b.Allotments() {
-		leaves[i] = b.Body.Entries[i].leaf(a.First)
+		leaves[i] = b.Body.Entries[i].Leaf(form, a.First)
 	}
 	return merkle.New(leaves)
 }
@@ -242,12 +242,6 @@ func (e *Entry) Positions(first uint64) iter.Seq2[int, uint64] {
 			}
 		}
 	}
-}
-
-// leaf fixes the position of every counted trade, and through the batch's ID
-// its commitment.
-func (e *Entry) leaf(first uint64) digest.Hash {
-	return digest.Sum(digest.BlockEntry, digest.U64(first), wire.Append(make([]byte, 0, len(e.Certificate.Acks)*(72+len(e.Counted))+256), e))
 }
 
 func (h *Header) Code(c *wire.Codec) {

@@ -100,7 +100,7 @@ func (s *State) Compose(p Proposal, index Index) (*Block, *State, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	b.summarize()
+	b.summarize(s.Committee.Form())
 	return b, d.finish(b), nil
 }
 

@@ -17,6 +17,9 @@ const MaxReceiptBytes = 32 << 10
 
 // A Receipt proves both halves of "saved": a quorum signed the block that gives
 // the trade its position, and a quorum acknowledged valid shares of it.
+//
+// A short one leaves the acks out, and takes the word of the block's signers for them. Each
+// honest signer has checked them, and over half of the signers are honest.
 type Receipt struct {
 	*Placement
 	Index      int // in the batch
@@ -55,24 +58,30 @@ func (r *Receipt) Position() uint64 { return r.First + uint64(r.Entry.Counted.Ra
 
 // An Issuer writes the receipts of one entry.
 type Issuer struct {
-	placement []byte
-	manifest  *batch.Manifest
-	tree      merkle.Tree
+	full, short []byte // encoded placements
+	manifest    *batch.Manifest
+	tree        merkle.Tree
 }
 
 // NewIssuer prepares receipts for an entry of b, whose batch has manifest m.
 func NewIssuer(scope share.Scope, b *Block, entry int, m *batch.Manifest) *Issuer {
 	p := Placement{b.Header, b.Seal.Shortest(scope.Size), b.Inclusion(entry, m)}
-	return &Issuer{placement: wire.Marshal(&p), manifest: m, tree: m.Tree(scope)}
+	short := Placement{p.Header, p.Seal, p.Shortest()}
+	return &Issuer{full: wire.Marshal(&p), short: wire.Marshal(&short), manifest: m, tree: m.Tree(scope)}
 }
 
 // Receipt returns the encoded receipt of the batch's index-th trade.
-func (i *Issuer) Receipt(index int) []byte {
-	r := encodeReceipt(i.placement, &Receipt{Index: index, Commitment: i.manifest.At(index), Path: i.tree.Path(index)})
-	return wire.Append(make([]byte, 0, len(i.placement)+512), r)
+func (i *Issuer) Receipt(index int) []byte { return i.receipt(i.full, index) }
+
+// ShortReceipt is Receipt in the short form, if the batch has one.
+func (i *Issuer) ShortReceipt(index int) []byte { return i.receipt(i.short, index) }
+
+func (i *Issuer) receipt(placement []byte, index int) []byte {
+	r := encodeReceipt(placement, &Receipt{Index: index, Commitment: i.manifest.At(index), Path: i.tree.Path(index)})
+	return wire.Append(make([]byte, 0, len(placement)+512), r)
 }
 
-// verify checks the placement and returns the trades that a quorum holds.
+// verify checks the placement and returns the trades that a quorum holds. A short one does not show those.
 func (p *Placement) verify(scope share.Scope, keys []sign.PublicKey, checkSeal func() error) (batch.Bitmap, error) {
 	cert := &p.Entry.Certificate
 	if err := p.Inclusion.Verify(scope.Ledger, &p.Header); err != nil {
@@ -80,6 +89,9 @@ func (p *Placement) verify(scope share.Scope, keys []sign.PublicKey, checkSeal f
 	}
 	if err := checkSeal(); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
+	}
+	if p.IsShort() {
+		return nil, nil
 	}
 	if err := cert.Verify(scope, keys); err != nil {
 		return nil, code.BadReceipt.Errorf("%v", err)
@@ -92,7 +104,7 @@ func (r *Receipt) verify(scope share.Scope, accepted batch.Bitmap) error {
 	switch {
 	case !r.Batch.Lists(scope, r.Index, &r.Commitment, r.Path):
 		return code.BadReceipt.Errorf("the commitment is not in the batch")
-	case !accepted.Has(r.Index):
+	case !r.IsShort() && !accepted.Has(r.Index):
 		return code.BadReceipt.Errorf("fewer than %d dealers hold valid shares", scope.Size.Quorum())
 	case !r.Entry.Counted.Has(r.Index):
 		return code.BadReceipt.Errorf("the block gives the trade no position")

@@ -148,9 +148,24 @@ func makeVectors(t *testing.T) vectors {
 	}, nil)
 
 	add("another serial", "commitment", all, nil, func(r *ledger.Receipt) { r.Commitment.Serial[0]++ })
+	short := func(tamper func(*ledger.Receipt)) func(*ledger.Receipt) {
+		return func(r *ledger.Receipt) {
+			r.Inclusion = r.Shortest()
+			tamper(r)
+		}
+	}
+	shorten := short(func(*ledger.Receipt) {})
+	add("short", "", first(5), nil, shorten)
+	add("short, at another position", "entry", all, nil, short(func(r *ledger.Receipt) { r.First++ }))
+	add("short, of another batch", "entry", all, nil, short(func(r *ledger.Receipt) { r.Batch.ManifestRoot[0]++ }))
+	add("short, with another certificate", "entry", all, nil, short(func(r *ledger.Receipt) { r.Omitted.Certificate[0]++ }))
+	add("short, of another trade", "commitment", all, nil, short(func(r *ledger.Receipt) { r.Commitment.Birth++ }))
+	add("short, with too few votes", "seal", first(4), nil, shorten)
+	add("short, and not counted", "counted", all, func(e *ledger.Entry) { e.Counted = batch.Bitmap{0b10} }, shorten)
 	stale := l.Splitter().Under(0)
 	proposal.Offers[1] = l.OfferSplits(nil, stale.Split(l.Draft()), stale.Split(l.Draft()), stale.Split(d))
 	add("counted under another roster", "roster", all, func(e *ledger.Entry) { e.Counted = batch.Bitmap{0b100} }, nil)
+	add("short, and counted under another roster", "roster", all, func(e *ledger.Entry) { e.Counted = batch.Bitmap{0b100} }, shorten)
 
 	withLength := func(b []byte) []byte { return append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...) }
 	v.Binary = slices.Concat([]byte{2}, withLength(wire.Marshal(l.Proven(2).Voters())), withLength(v.Receipts[0].Receipt))

@@ -33,7 +33,7 @@ type Proof struct {
 
 	// A stream may leave Block or Batch empty if it is that of the proof before.
 	Block []byte // a ledger.SealedHeader, the same for all of a block's trades
-	Batch []byte // a ledger.Inclusion, the same for all of an entry's trades
+	Batch []byte // a ledger.Inclusion in its shortest form, the same for all of an entry's trades
 	Trade []byte
 }
 
@@ -67,7 +67,7 @@ func NewProver(scope share.Scope, b *ledger.Block, entry int, m *batch.Manifest)
 	shared := Proof{
 		Epoch: b.Header.Epoch, Height: b.Header.Height, Entry: entry,
 		Block: wire.Marshal(&ledger.SealedHeader{Header: b.Header, Seal: b.Seal.Shortest(scope.Size)}),
-		Batch: wire.Marshal(new(b.Inclusion(entry, m))),
+		Batch: wire.Marshal(new(b.Inclusion(entry, m).Shortest())),
 	}
 	return &Prover{shared, m.Tree(scope)}
 }

@@ -18,7 +18,6 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/crypto/merkle"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -198,7 +197,7 @@ func (w *World) append(b *Block) {
 	h.Epoch, h.Height, h.TimeMs, h.Previous, h.First = c.Epoch, tip.Height+1, uint64(time.Now().Add(-w.age).UnixMilli()), tip.Hash(), tip.End()
 	for _, e := range b.Body.Entries {
 		h.Entries, h.Trades = 1, e.Counted.Len()
-		h.EntriesRoot = rootOfOne(h.First, &e)
+		h.EntriesRoot = e.Leaf(b.Manifest.Form, h.First)
 	}
 	h.Roster = tip.Roster
 	for _, n := range b.Body.Notes {
@@ -366,7 +365,7 @@ func (w *World) ForgeReceipt(epoch uint64, genuine []byte) []byte {
 	closing := w.blocks[slices.IndexFunc(w.blocks, func(b *Block) bool { return b.Header.Closes() && b.Header.Epoch == epoch-1 })]
 	b := &ledger.Block{Header: r.Header, Body: ledger.Body{Entries: []ledger.Entry{entry}}}
 	h := &b.Header
-	h.Epoch, h.Height, h.Entries, h.EntriesRoot = epoch, closing.Body.Next.First, 1, rootOfOne(h.First, &entry)
+	h.Epoch, h.Height, h.Entries, h.EntriesRoot = epoch, closing.Body.Next.First, 1, entry.Leaf(m.Form, h.First)
 	b.Seal = sealtest.Sign(ledger.SealChain(scope.Ledger, closing.Body.Next), signers, h.Height, wire.Marshal(h), nil)
 	return ledger.NewIssuer(scope, b, 0, m).Receipt(0)
 }
@@ -382,11 +381,6 @@ func (w *World) Reseal(b *Block, change func(*ledger.Header)) *ledger.Block {
 	chain := ledger.SealChain(w.chain.Ledger, closing.Body.Next)
 	forged.Seal = sealtest.Sign(chain, w.epochs[epoch].signers, h.Height, wire.Marshal(h), wire.Marshal(&forged.Body))
 	return forged
-}
-
-// rootOfOne returns the entries root of a block that has one entry.
-func rootOfOne(first uint64, e *ledger.Entry) digest.Hash {
-	return merkle.New([]digest.Hash{digest.Sum(digest.BlockEntry, digest.U64(first), wire.Marshal(e))}).Root()
 }
 
 // Blocks returns the ledger so far.
