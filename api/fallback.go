@@ -18,8 +18,32 @@ import (
 // the member only if this gateway is quicker, and when the whole ledger is slow every member dials several.
 // So the member says in its TLS hello that it is one, and the gateway decides before any costly work.
 
-// fallbackProtocol is the name, among the protocols of a hello, that marks a fallback. It is never chosen.
-const fallbackProtocol = "sealed-fallback"
+// These names, among the protocols of a hello, mark a fallback. They are never chosen.
+const (
+	fallbackProtocol = "sealed-fallback"
+	silenceProtocol  = "sealed-fallback-silence" // beside the first, which is all that earlier gateways know
+)
+
+// A Fallback is why a member dials a further gateway.
+type Fallback uint8
+
+const (
+	noFallback Fallback = iota
+	// FromSlowness says that another gateway is slow or full, as this one may be too.
+	FromSlowness
+	// FromSilence says that another gateway has not even answered a ping or a dial.
+	FromSilence
+)
+
+func (f Fallback) marks() []string {
+	switch f {
+	case FromSlowness:
+		return []string{fallbackProtocol}
+	case FromSilence:
+		return []string{fallbackProtocol, silenceProtocol}
+	}
+	return nil
+}
 
 // DeclineFallbacks is the wait of a gateway that takes none.
 const DeclineFallbacks time.Duration = math.MaxInt64
@@ -33,22 +57,34 @@ var ErrDeclined = code.Overloaded.Errorf("the gateway has no room for the member
 type fallbackKey struct{}
 
 // AsFallback returns a context whose calls, if they must dial, dial a fallback.
-func AsFallback(ctx context.Context) context.Context {
-	return context.WithValue(ctx, fallbackKey{}, true)
+func AsFallback(ctx context.Context) context.Context { return FromSlowness.Mark(ctx) }
+
+// Mark returns a context whose calls, if they must dial, dial a fallback of this kind.
+func (f Fallback) Mark(ctx context.Context) context.Context {
+	return context.WithValue(ctx, fallbackKey{}, f)
 }
 
-// IsFallback reports whether a context has come from AsFallback.
-func IsFallback(ctx context.Context) bool { return ctx.Value(fallbackKey{}) != nil }
+// IsFallback reports whether a context has come from AsFallback or Mark.
+func IsFallback(ctx context.Context) bool { return fallbackOf(ctx) != noFallback }
+
+func fallbackOf(ctx context.Context) Fallback {
+	f, _ := ctx.Value(fallbackKey{}).(Fallback)
+	return f
+}
 
 // DelayFallbacks has each fallback wait for its handshake until it is as old as wait says. A member
 // whose own gateway answers meanwhile hangs up, and has cost no handshake and no second copy of its call.
 // Call it before Serve.
-func (s *Server) DelayFallbacks(wait func() time.Duration) {
+func (s *Server) DelayFallbacks(wait func(Fallback) time.Duration) {
 	s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if !slices.Contains(hello.SupportedProtos, fallbackProtocol) {
 			return nil, nil
 		}
-		err := delay(hello.Conn, wait)
+		kind := FromSlowness
+		if slices.Contains(hello.SupportedProtos, silenceProtocol) {
+			kind = FromSilence
+		}
+		err := delay(hello.Conn, func() time.Duration { return wait(kind) })
 		if err != nil {
 			hello.Conn.Close() // an alert would cost a third as much again
 		}

@@ -28,7 +28,7 @@ func newSlowGateway(t *testing.T, wait time.Duration) *slowGateway {
 	}
 	g.wait.Store(int64(wait))
 	g.Server = NewServer(key, fixedStatus{status: &StatusResponse{}}, count, slog.New(slog.DiscardHandler))
-	g.DelayFallbacks(func() time.Duration { return time.Duration(g.wait.Load()) })
+	g.DelayFallbacks(func(Fallback) time.Duration { return time.Duration(g.wait.Load()) })
 	dial := func(context.Context, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go g.greet(g.Connections.add(far, g.Server), nil)
@@ -84,4 +84,17 @@ func TestAWaitingFallbackFollowsItsGateway(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGatewayLearnsWhyAFallbackIsDialled(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		waits := map[Fallback]time.Duration{FromSlowness: time.Second / 2, FromSilence: time.Second / 4}
+		for kind, want := range waits {
+			g := newSlowGateway(t, 0)
+			g.DelayFallbacks(func(kind Fallback) time.Duration { return waits[kind] })
+			if took, err := g.call(kind.Mark(t.Context())); err != nil || took != want {
+				t.Errorf("a fallback of kind %d took %v: %v", kind, took, err)
+			}
+		}
+	})
 }

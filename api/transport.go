@@ -35,6 +35,7 @@ type transport struct {
 	dialer   pin.Dialer
 	httpOnly atomic.Bool  // a handshake has shown that the other end, such as a proxy, has no frames
 	received atomic.Int64 // bytes, on all connections
+	pulse    frames.Pulse
 
 	mu    sync.Mutex
 	links []*link
@@ -46,7 +47,7 @@ type transport struct {
 type link struct {
 	calls    int // under the transport's lock
 	cancel   context.CancelFunc
-	fallback bool
+	fallback Fallback
 
 	opened chan struct{} // is closed once one of the next two is set
 	client *frames.Client
@@ -71,7 +72,14 @@ func (t *transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 func (t *transport) connect(ctx context.Context, protocols []string) (*tls.Conn, error) {
 	config := pin.Client(func(key sign.PublicKey) bool { return key == t.gateway })
 	config.NextProtos = protocols
-	conn, err := t.dialer.Dial(ctx, t.address, config)
+	began := time.Now()
+	t.pulse.Asked(began)
+	raw, err := t.dialer.Open(ctx, t.address, pin.DialTimeout)
+	if err != nil {
+		return nil, err
+	}
+	t.pulse.Answered(time.Since(began))
+	conn, err := pin.Handshake(ctx, raw, t.address, config)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +99,7 @@ func (t *transport) acquire(ctx context.Context) (*link, error) {
 		// Unless it is a fallback, the dial outlives this call, so that a slow handshake need not be begun again by the next.
 		dialling, cancel := context.WithCancel(context.Background())
 		i = len(t.links)
-		t.links = append(t.links, &link{cancel: cancel, fallback: IsFallback(ctx), opened: make(chan struct{})})
+		t.links = append(t.links, &link{cancel: cancel, fallback: fallbackOf(ctx), opened: make(chan struct{})})
 		go t.open(dialling, t.links[i])
 	}
 	l := t.links[i]
@@ -119,7 +127,7 @@ func (t *transport) release(l *link) {
 	select {
 	case <-l.opened:
 	default:
-		if l.fallback && l.calls == 0 {
+		if l.fallback != noFallback && l.calls == 0 {
 			t.dropLocked(l)
 		}
 	}
@@ -127,12 +135,8 @@ func (t *transport) release(l *link) {
 
 func (t *transport) open(ctx context.Context, l *link) {
 	defer close(l.opened)
-	protocols := allProtocols
-	if l.fallback {
-		protocols = append(slices.Clip(protocols), fallbackProtocol)
-	}
-	conn, err := t.connect(ctx, protocols)
-	if l.fallback && declined(err) {
+	conn, err := t.connect(ctx, slices.Concat(allProtocols, l.fallback.marks()))
+	if l.fallback != noFallback && declined(err) {
 		err = ErrDeclined
 	}
 	if err != nil {
@@ -147,6 +151,7 @@ func (t *transport) open(ctx context.Context, l *link) {
 		return
 	}
 	l.client = frames.NewClient(conn, func() { t.drop(l) })
+	l.client.Report(&t.pulse)
 }
 
 func (t *transport) drop(l *link) {

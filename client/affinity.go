@@ -16,6 +16,8 @@ const (
 	leaveAbove = 2 * slowWeight
 	// minStay bounds the handshakes of a Ledger for which every gateway is slow.
 	minStay = time.Minute
+	// awayFor is the least time between two trials of a gateway that was left for its silence.
+	awayFor = minStay / 2
 
 	// spreadAbove is how many calls of one duty a Ledger has in flight before it uses all
 	// gateways. A controller that sends a hundred trades a second gets there.
@@ -30,6 +32,9 @@ const (
 //
 // A liar can have every token spent on hedges that come to nothing. So a Ledger that cannot move holds a trial now and then:
 // one call goes first to another gateway, as a fallback, and the Ledger stays there if that serves it. A full gateway declines the dial.
+//
+// A gateway that is silent is left at once, for the one that has served the call. Trials then go to the
+// silent one until it serves again, so that members are spread evenly after an outage as before it.
 type affinity struct {
 	mu     sync.Mutex
 	origin uint64         // ranks form a ring, which is read upwards from here
@@ -38,6 +43,9 @@ type affinity struct {
 
 	untried uint64    // where on the ring the next trial's gateway is sought
 	tried   time.Time // when the last trial began
+
+	home     *gateway  // was left for its silence, or nil
+	returnAt time.Time // when it is due a trial
 }
 
 // A grudge is what a gateway has earned in one step of the trades, which promptness in another does not make up for.
@@ -78,7 +86,7 @@ func (r *race) slowAfter() (limit time.Duration) {
 // judge scores the gateway that a step of a quiet Ledger's trade went to first, whichever gateway ended the call and however.
 func (r *race) judge(now time.Time) {
 	slowAfter := r.slowAfter()
-	if slowAfter == 0 || r.own == nil || len(r.lanes) == 1 {
+	if r.own == nil || len(r.lanes) == 1 || slowAfter == 0 && r.refuge == nil {
 		return
 	}
 	a, first := &r.ledger.affinity, r.lanes[0].gateway
@@ -89,6 +97,12 @@ func (r *race) judge(now time.Time) {
 	case r.began.Before(a.moved): // the trade went to a gateway that has been left
 	case r.trial && !first.health[r.duty].get().won.Before(r.began):
 		r.move(r.own, first.rank, now)
+	case r.trial && first == a.home: // its silence says nothing of the Ledger's own gateway
+	case r.refuge != nil && first == r.own:
+		home := cmp.Or(a.home, first)
+		r.move(first, r.refuge.rank, now)
+		a.home, a.returnAt = home, now.Add(r.ledger.budget.jittered(awayFor))
+	case slowAfter == 0:
 	case now.Sub(r.began) <= slowAfter:
 		g.score = max(g.score-1, 0)
 	case g.score == 0:
@@ -124,6 +138,7 @@ func (r *race) payToLeave(now time.Time) bool {
 func (r *race) move(from *gateway, to uint64, now time.Time) {
 	a := &r.ledger.affinity
 	a.origin, a.untried, a.steps, a.moved = to, to, [duties]grudge{}, now
+	a.home = nil
 	r.ledger.release(from)
 }
 
@@ -132,6 +147,12 @@ func (r *race) holdTrial() {
 	a := &r.ledger.affinity
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	home := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == a.home })
+	if home > 0 && r.slowAfter() > 0 && !r.began.Before(a.returnAt) {
+		a.returnAt = r.began.Add(r.ledger.budget.jittered(awayFor))
+		r.tryFirst(home)
+		return
+	}
 	if !a.steps[r.duty].trialDue || len(r.lanes) == 1 {
 		return
 	}
@@ -141,13 +162,18 @@ func (r *race) holdTrial() {
 			next = i
 		}
 	}
-	r.lanes[1], r.lanes[next] = r.lanes[next], r.lanes[1]
-	r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
-	r.trial, r.probing = true, false
+	r.tryFirst(next)
 	a.untried, a.tried = r.lanes[0].rank+1, r.began
 	for d := range a.steps {
 		a.steps[d].trialDue = false
 	}
+}
+
+// tryFirst makes the call a trial of a lane's gateway. The one that was first comes second.
+func (r *race) tryFirst(i int) {
+	r.lanes[1], r.lanes[i] = r.lanes[i], r.lanes[1]
+	r.lanes[0], r.lanes[1] = r.lanes[1], r.lanes[0]
+	r.trial, r.probing = true, false
 }
 
 // newRace orders the gateways, with the shunned ones last.

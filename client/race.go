@@ -68,6 +68,9 @@ type race struct {
 	first        bool // it is the first of the calls that are queued behind closed windows
 	hedges       int  // how many attempts may run beside the first
 	spent        int  // tokens
+	escapes      int  // tokens of the Ledger's escapes, likewise
+
+	refuge *gateway // served the call while the first gateway stayed silent
 
 	transfer *transfer // set if the call fetches a page or an entry of a stream
 }
@@ -86,6 +89,7 @@ type lane struct {
 	running  bool
 	fallback bool // its attempt was begun while another gateway might yet serve the call
 	hedge    bool // it was begun beside another
+	escape   bool // those others were all silent
 	began    time.Time
 	err      error // of its last attempt
 	closedBy error // what last closed its window while the call waited
@@ -101,7 +105,8 @@ type lane struct {
 // Of the lanes that are ready, the one that has waited longest goes first.
 func (r *race) start(now time.Time) *lane {
 	hedgeAt, full := r.hedgeAt(now)
-	if full && now.Before(hedgeAt) {
+	escaping := full && r.mayEscape(now)
+	if full && now.Before(hedgeAt) && !escaping {
 		return nil
 	}
 	r.windows.mu.Lock()
@@ -133,6 +138,9 @@ func (r *race) start(now time.Time) *lane {
 		return x.resumeAt.Compare(y.resumeAt)
 	})
 	for _, l := range ready {
+		if escaping {
+			return r.escapeTo(l, now)
+		}
 		paid := r.pay(l, full, now)
 		if paid {
 			return r.begin(l, full, now)
@@ -150,7 +158,7 @@ func (r *race) begin(l *lane, hedge bool, now time.Time) *lane {
 	if l != &r.lanes[0] {
 		l.fallback = r.hopeful(now) || l.gateway == d.gateway && !d.paid
 	}
-	l.running, l.hedge, l.began = true, hedge, now
+	l.running, l.hedge, l.escape, l.began = true, hedge, false, now
 	l.health[r.duty].begin()
 	w.calls, w.calledAt = w.calls+1, now
 	return l
@@ -288,9 +296,14 @@ func (r *race) spend(keep float64, now time.Time) bool {
 func (r *race) pause(now time.Time) time.Duration {
 	// Nothing signals that the budget has a token, so a call looks, but ever less often: a busy process may have thousands waiting.
 	pause := min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
-	if at, full := r.hedgeAt(now); full && now.Before(at) {
-		return min(at.Sub(now), r.patience)
+	longest := r.patience
+	if at := r.escapeAt(now); now.Before(at) {
+		longest = min(longest, at.Sub(now))
 	}
+	if at, full := r.hedgeAt(now); full && now.Before(at) && !r.mayEscape(now) {
+		return min(at.Sub(now), longest)
+	}
+	pause = min(pause, longest)
 	if at := r.ledger.budget.nextTrickle(r.duty); now.Before(at) {
 		pause = min(pause, at.Sub(now))
 	}
@@ -320,6 +333,7 @@ func (r *race) won(winner *lane, now time.Time) {
 	took, refund := now.Sub(winner.began), r.spent
 	winner.health[r.duty].served(took < r.overdue, now) // before stop wakes a call that may follow this one
 	r.stop(winner, nil, now)
+	r.noteEscape(winner, now)
 	for i := range r.lanes {
 		switch l := &r.lanes[i]; {
 		case !l.running:

@@ -107,6 +107,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [derived-ids](derived-ids.md) | Why an outbox derives a trade's ID from its order. |
 | [undated-ids](undated-ids.md) | What those IDs cost a dealer as history grows. |
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
+| [a-lost-site](a-lost-site.md) | Why a lost site cost seconds, and how a member tells a silent gateway from a slow one. |
 | [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |
 | [retired-tests](retired-tests.md) | The tests that the journal cites and that are gone, with their heirs. |
 | [tests-of-version-4](tests-of-version-4.md) | A second reading of the tests that version 4 changed or deleted, and which of them are weaker. |

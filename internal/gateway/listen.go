@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +45,7 @@ func (g *gateway) listen(ctx context.Context, pinned net.Listener, service api.G
 		start("browsers", server, listener)
 	}
 	server := api.NewServer(g.Key, service, g.gate, g.Log)
-	server.DelayFallbacks(func() time.Duration { return time.Duration(g.limiters.fallbackWait.Load()) })
+	server.DelayFallbacks(g.limiters.waitOf)
 	start("members", server, pinned)
 	return servers.Wait()
 }

@@ -210,6 +210,18 @@ func TestLookUpsOfRecentTradesYieldToo(t *testing.T) {
 	})
 }
 
+func TestAFallbackFromSilenceWaitsOnlyWhileCPUIsShortHereToo(t *testing.T) {
+	d, now := newLimiters(nil), time.Now()
+	d.adjust(true, late(2*admission.Patience), 0, now)
+	if wait := d.waitOf(api.FromSilence); wait != 0 || d.waitOf(api.FromSlowness) != api.DeclineFallbacks {
+		t.Errorf("while trades are late it waits %v, and one from slowness %v", wait, d.waitOf(api.FromSlowness))
+	}
+	d.adjust(true, late(0), 2*promptTurn, now.Add(time.Minute))
+	if wait := d.waitOf(api.FromSilence); wait != api.DeclineFallbacks {
+		t.Errorf("while calls wait for the CPU it waits %v", wait)
+	}
+}
+
 func TestAFallbackWaitsOnlyWhileTradesAreLateHereToo(t *testing.T) {
 	d, now := newLimiters(nil), time.Now()
 	after := func(ticks int, quorate bool, oldest time.Duration) time.Duration {

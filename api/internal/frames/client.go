@@ -18,6 +18,8 @@ const (
 	maxSilence    = 3
 	// idleTimeout is well below a server's, so that no call meets the server's closing.
 	idleTimeout = 5 * time.Minute
+	// quietAfter is how long a connection must have been unused for its next call to go behind a ping.
+	quietAfter = 100 * time.Millisecond
 )
 
 var (
@@ -31,6 +33,7 @@ type Client struct {
 	hangUp   func()
 	out      writer
 	watchdog *time.Timer
+	pulse    *Pulse // or nil
 
 	mu      sync.Mutex
 	calls   map[uint32]*call
@@ -39,6 +42,9 @@ type Client struct {
 	watched bool   // the watchdog runs at the watchInterval, and not the idleTimeout
 	heard   bool   // since the watchdog last looked
 	silence int    // looks in a row that found nothing heard
+
+	usedAt   time.Time // when a call last ended
+	pingedAt time.Time // when a ping went ahead of a call, or zero once anything has been heard
 }
 
 // A call's fields belong to the goroutine that reads, until that has set done.
@@ -79,6 +85,14 @@ func NewClient(conn net.Conn, hangUp func()) *Client {
 	return c
 }
 
+// Report has the client tell p whether the server is within reach. A call on a quiet connection then goes behind a ping,
+// which a server answers at once, however long the call must wait. Call it before the first call.
+func (c *Client) Report(p *Pulse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pulse = p
+}
+
 // Close ends the connection, and any calls on it.
 func (c *Client) Close() { c.end(net.ErrClosed) }
 
@@ -104,6 +118,7 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 	c.mu.Lock()
 	delete(c.calls, id)
 	done, broken := mine.done, c.err
+	c.usedAt = time.Now()
 	c.mu.Unlock()
 	switch {
 	case done && mine.err != nil:
@@ -148,8 +163,23 @@ func (c *Client) request(ctx context.Context, id uint32, procedure, token string
 	if err != nil {
 		return err
 	}
+	c.pingIfQuiet()
 	h := header{kind: kindRequest, procedure: uint8(len(procedure)), token: uint8(len(token)), call: id}
 	return c.out.send(ctx, h, procedure+token, body)
+}
+
+// pingIfQuiet pings ahead of a call that is alone. Behind another call, a ping would wait for the server to read that.
+func (c *Client) pingIfQuiet() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pulse == nil || len(c.calls) > 1 || !c.pingedAt.IsZero() {
+		return
+	}
+	if now := time.Now(); now.Sub(c.usedAt) >= quietAfter {
+		c.pingedAt = now
+		c.pulse.Asked(now)
+		c.out.add(math.MaxInt, header{kind: kindPing}, "", nil)
+	}
 }
 
 func (c *Client) read() error {
@@ -171,6 +201,12 @@ func (c *Client) take(h header) error {
 	}
 	c.mu.Lock()
 	c.heard = true
+	if !c.pingedAt.IsZero() {
+		c.pulse.Answered(time.Since(c.pingedAt))
+		c.pingedAt = time.Time{}
+	} else if c.pulse != nil {
+		c.pulse.heard()
+	}
 	to := c.calls[h.call]
 	c.mu.Unlock()
 	size := int(h.size)

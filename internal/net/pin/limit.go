@@ -21,7 +21,8 @@ const (
 )
 
 const (
-	dialTimeout      = 3 * time.Second
+	// DialTimeout is how long [Dialer.Dial] waits to connect.
+	DialTimeout      = 3 * time.Second
 	handshakeTimeout = 10 * time.Second
 )
 
@@ -84,10 +85,15 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, e
 
 // Dial connects, and completes a handshake that reads at most FromServer bytes.
 func (d Dialer) Dial(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	raw, err := d.Open(ctx, address, dialTimeout)
+	raw, err := d.Open(ctx, address, DialTimeout)
 	if err != nil {
 		return nil, err
 	}
+	return Handshake(ctx, raw, address, config)
+}
+
+// Handshake completes a client's handshake with the server at address. It closes raw if that fails.
+func Handshake(ctx context.Context, raw net.Conn, address string, config *tls.Config) (*tls.Conn, error) {
 	config = config.Clone()
 	config.ServerName, _, _ = net.SplitHostPort(address) // a proxy may route by it
 	limited := Limit(raw, FromServer)

@@ -60,16 +60,16 @@ func TestDiallingAName(t *testing.T) {
 		{"the first name server is dead", answers(5*time.Second, liveIP), answers(serverPatience, liveIP), true, hedgeDelay + serverPatience},
 		{"every lookup is slower than the timeout", answers(5*time.Second, liveIP), answers(time.Second), true, 5 * time.Second},
 		{"the first name server is slow and the second stale", answers(time.Second, liveIP), answers(serverPatience, closedIP), true, time.Second},
-		{"the first name server is dead and the peer down", answers(never), answers(serverPatience, closedIP), false, hedgeDelay + serverPatience + dialTimeout},
+		{"the first name server is dead and the peer down", answers(never), answers(serverPatience, closedIP), false, hedgeDelay + serverPatience + DialTimeout},
 		{"no name server answers", answers(never), answers(time.Second), false, lookupTimeout},
 		{"there is no such name", answers(0), answers(0, liveIP), false, 0},
 		{"only the last address works", answers(0, silentIP, closedIP, liveIP), answers(never), true, hedgeDelay},
-		{"no address works", answers(time.Second, silentIP, closedIP), answers(never), false, time.Second + dialTimeout},
+		{"no address works", answers(time.Second, silentIP, closedIP), answers(never), false, time.Second + DialTimeout},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				began := time.Now()
-				_, err := tcp{c.system, c.hasty, connectToLive}.dial(t.Context(), "node.example:7400", dialTimeout)
+				_, err := tcp{c.system, c.hasty, connectToLive}.dial(t.Context(), "node.example:7400", DialTimeout)
 				if took := time.Since(began); (err == nil) != c.connects || took != c.takes {
 					t.Errorf("the dial ended after %v with the error %v", took, err)
 				}

@@ -1,0 +1,85 @@
+package client
+
+// A slow answer may mean that the whole ledger is slow, so a hedge waits long, and ever longer. But a gateway answers
+// a dial or a ping before any work. One that has not done so is silent: it is dead or cut off, whatever the ledger's
+// state. A call then escapes to another gateway after little more than a round trip. Escapes have a budget of their
+// own, so hedges that came to nothing on a slow ledger do not keep a member at a dead gateway.
+
+import (
+	"time"
+)
+
+// A pulse is what a gateway's connections have shown of whether it is within reach. See api.Client.Pulse.
+type pulse interface {
+	Pulse() (owedSince time.Time, roundTrip time.Duration)
+}
+
+// readPulse returns zeros for a gateway that has no connections.
+func (g *gateway) readPulse() (owedSince time.Time, roundTrip time.Duration) {
+	if g.pulse == nil {
+		return time.Time{}, 0
+	}
+	return g.pulse.Pulse()
+}
+
+// silentAt returns when a running lane's gateway counts as silent, unless it is heard by then. That is the
+// zero time if it has been heard, or if no round trip is known. One that was never reached is taken to be as far as any.
+func (r *race) silentAt(l *lane, now time.Time) time.Time {
+	owedSince, roundTrip := l.readPulse()
+	if roundTrip == 0 {
+		for i := range r.lanes {
+			_, other := r.lanes[i].readPulse()
+			roundTrip = max(roundTrip, other)
+		}
+	}
+	at := later(owedSince, l.began).Add(roundTrip*3/2 + r.patience/8)
+	heard := owedSince.IsZero() && !now.Before(at) // before then, the attempt may have yet to send anything
+	if roundTrip == 0 || heard {
+		return time.Time{}
+	}
+	return at
+}
+
+// escapeAt returns when the gateways of all running attempts count as silent, or the zero time if one of them will not.
+func (r *race) escapeAt(now time.Time) (at time.Time) {
+	for i := range r.lanes {
+		if l := &r.lanes[i]; l.running {
+			silentAt := r.silentAt(l, now)
+			if silentAt.IsZero() {
+				return time.Time{}
+			}
+			at = later(at, silentAt)
+		}
+	}
+	return at
+}
+
+// mayEscape reports whether an escape is due, and there is a token for it. A stream's own answers can fill the link, and so delay a ping's.
+func (r *race) mayEscape(now time.Time) bool {
+	at := r.escapeAt(now)
+	return !at.IsZero() && !now.Before(at) && r.transfer.hold(r.ledger) == 0 && r.ledger.escapes.balance(now) >= 1
+}
+
+// escapeTo begins an escape in a lane, and returns that. It returns nil if another call has taken the last token.
+func (r *race) escapeTo(l *lane, now time.Time) *lane {
+	paid := r.ledger.escapes.take(0, now)
+	if !paid {
+		return nil
+	}
+	r.escapes++
+	r.begin(l, true, now)
+	l.escape = true
+	return l
+}
+
+// noteEscape gives the call's escapes back if the first gateway has stayed silent until another served the call.
+func (r *race) noteEscape(winner *lane, now time.Time) {
+	first := &r.lanes[0]
+	if !first.running {
+		return
+	}
+	if at := r.silentAt(first, now); !at.IsZero() && !now.Before(at) {
+		r.refuge = winner.gateway
+		r.ledger.escapes.credit(float64(r.escapes), now)
+	}
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+)
+
+const (
+	roundTrip = 80 * time.Millisecond
+	// escapeAfter is how long a gateway at that distance may leave a ping unanswered.
+	escapeAfter = roundTrip*3/2 + time.Second/8
+)
+
+// A pingedGateway answers pings and trades after set times.
+type pingedGateway struct {
+	mu           sync.Mutex
+	pong, answer time.Duration
+	pingedAt     time.Time
+	attempts     int
+}
+
+func (g *pingedGateway) Pulse() (time.Time, time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Since(g.pingedAt) >= g.pong {
+		return time.Time{}, roundTrip
+	}
+	return g.pingedAt, roundTrip
+}
+
+func (g *pingedGateway) set(pong, answer time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pong, g.answer = pong, answer
+}
+
+func (g *pingedGateway) submit() (time.Duration, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pingedAt = time.Now()
+	g.attempts++
+	return g.answer, nil
+}
+
+// pingingMember returns a member whose gateways are all well, and ranked in the order returned.
+func pingingMember(gateways int) (*Member, []*pingedGateway) {
+	l, m := bareMember()
+	l.escapes.patience = time.Second
+	var all []*pingedGateway
+	for i := range gateways {
+		all = append(all, &pingedGateway{pong: roundTrip, answer: usual})
+		l.gateways = append(l.gateways, &gateway{rank: uint64(i), pulse: all[i]})
+	}
+	return m, all
+}
+
+// tradeEvery makes so many trades, one after each pause, and returns their waits.
+func tradeEvery(t *testing.T, m *Member, pause time.Duration, trades int) (waits []time.Duration) {
+	for range trades {
+		time.Sleep(pause)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := saveAt(ctx, m, func(g *gateway) (time.Duration, error) { return g.pulse.(*pingedGateway).submit() })
+		cancel()
+		if err != nil {
+			t.Fatal(err)
+		}
+		waits = append(waits, time.Since(began))
+	}
+	return waits
+}
+
+func TestAQuietMemberLeavesASilentGatewayAtOnceAndComesBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, gateways := pingingMember(4)
+		gateways[0].set(time.Hour, time.Hour)
+		m.ledger.budget.credit(-budgetReserve, time.Now()) // as after a slow spell of the whole ledger
+		waits := tradeEvery(t, m, 10*time.Second, 30)
+		if waits[0] != escapeAfter+usual || slices.Max(waits) > waits[0] || gateways[0].attempts > 10 {
+			t.Errorf("the silent gateway got %d of the trades, which took %v", gateways[0].attempts, waits)
+		}
+		if unused := slices.DeleteFunc(slices.Clone(gateways), func(g *pingedGateway) bool { return g.attempts > 0 }); len(unused) != 2 {
+			t.Errorf("the member has used %d further gateways, and needs one", 3-len(unused))
+		}
+
+		gateways[0].set(roundTrip, usual)
+		tradeEvery(t, m, 10*time.Second, 5)
+		before := gateways[0].attempts
+		tradeEvery(t, m, 10*time.Second, 10)
+		if got := gateways[0].attempts - before; got != 10 {
+			t.Errorf("a minute after its return, the member's own gateway got %d of 10 trades", got)
+		}
+	})
+}
+
+func TestEachSilentGatewayCostsTheSameShortWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for range 20 {
+			m, gateways := pingingMember(4)
+			for _, g := range gateways[:3] {
+				g.set(time.Hour, time.Hour)
+			}
+			if wait := tradeEvery(t, m, time.Second, 1)[0]; wait > 3*escapeAfter+usual {
+				t.Fatalf("beside three silent gateways a trade took %v", wait)
+			}
+		}
+	})
+}
+
+// Every gateway answers its ping late, so each escape is in vain.
+func TestEscapesComeFromABudget(t *testing.T) {
+	attempts := func(pong time.Duration) (sum int) {
+		bubble.Test(t, func(t *testing.T) {
+			m, gateways := pingingMember(4)
+			for _, g := range gateways {
+				g.set(pong, 450*time.Millisecond)
+			}
+			tradeEvery(t, m, time.Second/2, 100)
+			for _, g := range gateways {
+				sum += g.attempts
+			}
+		})
+		return sum
+	}
+	if heard, late := attempts(roundTrip), attempts(400*time.Millisecond); heard != 100 || late <= 100 || late > 108 {
+		t.Errorf("100 trades were sent %d times, and %d times when pings were answered late", heard, late)
+	}
+}
