@@ -61,7 +61,7 @@ These targets are run by hand.
 | `fuzz` | Searches at random with each fuzz target, for `FUZZTIME`. |
 | `show` | The claims about cost and survival that take a whole machine. |
 
-`make test` takes about 22 minutes on 32 cores, in five stages, and ends by printing each target's time. The workloads
+`make test` runs in four stages, and ends by printing each target's time. The workloads
 need the disk to themselves.
 
 ## The short form of the promise check
@@ -87,3 +87,29 @@ The cause was [measured later](unsteady-tests.md): its nodes live in the test's 
 
 The store's raced tests took 667 s in one whole run and 971 s in a later one, with no change to that package. In the second, the next stage waited for about five minutes while they used a few cores, and the run passed 40 minutes.
 The other packages now start as soon as the commands' tests end. No test changed.
+
+## Why the store's tests were slow, and one idle lane
+
+**The problem.** At 4e191c5d the suite took 38 minutes: 211 s to compile and lint, 489 for the workloads, 164 for `siege`, 1,201 for the clusters and packages, and 195 for the faults.
+The store's raced tests had taken from 667 to 1,079 s, on about four cores of 32, and nobody knew why they did not use more.
+
+**The cause.** In a profile of three of them, 48% of the CPU was in `debug.Stack`. Under the race detector Pebble formats a stack trace for every look-up in a table, which it prints only if the iterator leaks.
+Go prints each piece of a trace under one lock for the whole process, and that lock was 12% of the profile even on four cores. We infer that more cores only made a longer queue.
+The node's raced tests spend 1.5% there, so they gain nothing from a cure.
+
+| Option | Result |
+|---|---|
+| One process for each test | Not built. It removes the queue, and keeps the work. |
+| An overlay for that line of Pebble | Not tried. Go takes no overlay within the module cache. |
+| **An overlay in which `debug.Stack` returns nothing, for that one test program** | Chosen. All 118 tests took 164 s and 457 CPU-seconds, on four cores. Its build takes 48 CPU-seconds more. A leak still fails, without saying where it began. |
+
+| Test, raced, one run each on four busy cores | Before, with a profile | After |
+|---|---|---|
+| `TestTheStoreAgreesWithPlainMaps` | 63 s | 8 s |
+| `TestTheCheckerFindsDamageToEveryRecord` | 70 s | 21 s |
+
+**That alone shortens nothing.** The stage took longer than the store did, so the three parts beside it set its length. The first two stages were taken to be short of CPU, while the third mostly waits.
+So the linter, the seeds and the simulated tests now form one lane of idle priority, which runs from the start until the clusters of real processes have ended. The store's sweeps left the queue of those clusters.
+
+No test in real time has more neighbours of its own priority than before. The raced commands and packages, which have failed when crowded, now have none. The search is not in the idle lane, since it gives up on a trial that is starved for a minute.
+We expect five to seven minutes less. **That is arithmetic on the stages' old times,** since no whole machine was free for a run when the change was made.
