@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -86,11 +87,31 @@ func TestCorrectionsWithALaterWriteOffAreIncomplete(t *testing.T) {
 	g.good.set(hiding)
 	contact, _ := g.runOffice()
 	o, p := office.New(g.member(settlementSeed), contact), someDay
-	for accounted, want := range map[uint64]error{1: client.ErrWrittenOff, 2: nil} {
-		p.AsOf, p.AccountedFor, p.AccountedThrough = 1, accounted, 2
+	for still, want := range map[office.Positions]error{"": client.ErrWrittenOff, "1": client.ErrWrittenOff, "1-2": nil} {
+		p.AsOf, p.Without, p.StillWithout = 1, "1", still
 		summary, err := o.Review(within(t, ample), p, nil)
 		if !errors.Is(err, want) || summary.LostSince != 1 {
-			t.Errorf("with %d accounted for, the corrections end with %+v and %v", accounted, summary, err)
+			t.Errorf("still without %q, the corrections end with %+v and %v", still, summary, err)
+		}
+	}
+}
+
+// repeatsEachClosing holds an office that has trade 1, which the ledger has written off, to both ways in which a period may have been closed at position 1.
+func (g *grid) repeatsEachClosing(contact office.Contact, through uint64) {
+	ctx, o, p := within(g.t, ample), office.New(g.member(settlementSeed), contact), someDay
+	for without, want := range map[office.Positions]struct {
+		lost uint64
+		err  error
+	}{"1": {1, nil}, office.None: {0, nil}, "": {0, client.ErrWrittenOff}} {
+		p.AsOf, p.Without = 1, without
+		summary, err := o.Statement(ctx, p, nil)
+		reviewed, corrections := o.Review(ctx, p, nil)
+		if !errors.Is(err, want.err) || !errors.Is(corrections, want.err) {
+			g.t.Fatalf("without %q, the statement ends with %v, and the corrections with %v", without, err, corrections)
+		}
+		exact := office.Summary{AsOf: 1, Without: cmp.Or(without, office.None), Through: through, StillWithout: office.None, Lacks: office.None, Lost: want.lost, Returned: want.lost}
+		if *summary != exact || *reviewed != exact {
+			g.t.Errorf("without %q, the statement ends with %+v, and the corrections with %+v", without, summary, reviewed)
 		}
 	}
 }
@@ -99,28 +120,13 @@ func TestATradeThatReturnsChangesNoClosedPeriodInSilence(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)
 	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
 	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
 	b, err := books.Open(ctx, path, g.Genesis.ID())
 	g.must(err)
-	g.must(errors.Join(b.Follow(ctx, losingAll{m}), b.RetryLost(ctx, m), b.Close()))
+	g.must(b.Follow(ctx, losingAll{m}), b.RetryLost(ctx, m), b.Close())
 	contact, _ := g.runOfficeOn(path)
-	o, p := office.New(m, contact), someDay
-	for _, c := range []struct {
-		accounted   uint64
-		whole       bool
-		summary     office.Summary
-		corrections error
-	}{
-		{1, false, office.Summary{AsOf: 1, Lost: 1, Returned: 1, LastLost: 1}, nil}, // as it was closed
-		{0, true, office.Summary{AsOf: 1, Recovered: 1}, nil},
-		{0, false, office.Summary{AsOf: 1, Recovered: 1}, client.ErrWrittenOff},
-	} {
-		p.AsOf, p.AccountedFor, p.AccountedThrough, p.ClosedWhole = 1, c.accounted, c.accounted, c.whole
-		summary, err := o.Statement(ctx, p, nil)
-		if corrections := o.Corrections(ctx, p, nil); err != nil || *summary != c.summary || !errors.Is(corrections, c.corrections) {
-			t.Errorf("for %+v, the statement ends with %+v and %v, and the corrections with %v", c, summary, err, corrections)
-		}
-	}
+	g.repeatsEachClosing(contact, 1)
 }
 
 func TestAnOfficeThatWasFilledAgainPassesNoChangedPeriodForTheClosedOne(t *testing.T) {
@@ -129,14 +135,7 @@ func TestAnOfficeThatWasFilledAgainPassesNoChangedPeriodForTheClosedOne(t *testi
 	g.Trade(2, 100)
 	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}}})
 	contact, _ := g.runOffice()
-	ctx, o, p := within(t, ample), office.New(g.member(settlementSeed), contact), someDay
-	for accounted, want := range []error{nil, client.ErrWrittenOff} {
-		p.AsOf, p.AccountedFor = 1, uint64(accounted)
-		summary, err := o.Statement(ctx, p, nil)
-		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want) || !errors.Is(corrections, want) || summary.Spared != 1 {
-			t.Errorf("with %d accounted for, the statement ends with %+v and %v, and the corrections with %v", accounted, summary, err, corrections)
-		}
-	}
+	g.repeatsEachClosing(contact, 2)
 }
 
 // The backup lacks trade 1, which returned before the period was closed at position 1. The office that is restored from it has moved on before it asks again.
@@ -144,6 +143,7 @@ func TestARestoredOfficeGivesNoCorrectionsForATradeThatWasBilled(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)
 	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
 	ctx, m, path := within(t, ample), g.member(settlementSeed), filepath.Join(t.TempDir(), "books.db")
 	b, err := books.Open(ctx, path, g.Genesis.ID())
 	g.must(err)
@@ -151,17 +151,7 @@ func TestARestoredOfficeGivesNoCorrectionsForATradeThatWasBilled(t *testing.T) {
 	g.Trade(1, 100)
 	g.must(b.Follow(ctx, endingNow{m}), b.RetryLost(ctx, m), b.Close())
 	contact, _ := g.runOfficeOn(path)
-	o, p := office.New(m, contact), someDay
-	for _, c := range []struct {
-		accounted uint64
-		whole     bool
-		want      error
-	}{{0, true, client.ErrWrittenOff}, {0, false, client.ErrWrittenOff}, {1, false, nil}} {
-		p.AsOf, p.AccountedFor, p.AccountedThrough, p.ClosedWhole = 1, c.accounted, c.accounted, c.whole
-		if summary, err := o.Review(ctx, p, nil); !errors.Is(err, c.want) || summary.Returned != 1 {
-			t.Errorf("for %+v, the corrections end with %+v and %v", c, summary, err)
-		}
-	}
+	g.repeatsEachClosing(contact, 2)
 }
 
 // Trade 2 is written off and accounted for. It returns, and trade 3 is written off, so one trade is lost as before.
@@ -179,13 +169,13 @@ func TestAnOldCountOfLostTradesHidesNoNewWriteOff(t *testing.T) {
 	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 3, Last: 3}}})
 	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
 	contact, _ := g.runOfficeOn(path)
-	o, p := office.New(m, contact), someDay
-	for through, want := range map[uint64]error{0: client.ErrWrittenOff, 2: client.ErrWrittenOff, 3: nil} {
-		p.AsOf, p.AccountedFor, p.AccountedThrough = 0, 1, through
-		summary, err := o.Statement(ctx, p, nil)
-		p.AsOf = 1
-		if corrections := o.Corrections(ctx, p, nil); !errors.Is(err, want) || !errors.Is(corrections, want) || summary.Lost != 1 {
-			t.Errorf("accounted for through %d, the statement ends with %+v and %v, and the corrections with %v", through, summary, err, corrections)
+	o := office.New(m, contact)
+	for without, want := range map[office.Positions]error{"": client.ErrWrittenOff, "2": client.ErrWrittenOff, "2-3": client.ErrWrittenOff, "3": nil} {
+		now, closed := someDay, someDay
+		now.Without, closed.AsOf, closed.StillWithout = without, 1, without
+		summary, err := o.Statement(ctx, now, nil)
+		if corrections := o.Corrections(ctx, closed, nil); !errors.Is(err, want) || !errors.Is(corrections, want) || summary.Lacks != "3" {
+			t.Errorf("without %q, the statement ends with %+v and %v, and the corrections with %v", without, summary, err, corrections)
 		}
 	}
 }
@@ -205,10 +195,8 @@ func TestAnOldCountOfLostTradesHidesNoNewWriteOffFromAnOfficeThatWasFilledAgain(
 	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
 	contact, _ := g.runOfficeOn(path)
 	p := someDay
-	p.AccountedFor = 1
-	if summary, err := office.New(m, contact).Statement(ctx, p, nil); err == nil && summary.LastLost == 2 {
-		t.Error("an old count passes for a later write-off")
-	} else if !errors.Is(err, client.ErrWrittenOff) {
+	p.Without = "1"
+	if summary, err := office.New(m, contact).Statement(ctx, p, nil); !errors.Is(err, client.ErrWrittenOff) || summary.Lacks != "2" {
 		t.Errorf("the statement ends with %+v and %v", summary, err)
 	}
 }

@@ -119,9 +119,9 @@ func TestAStatementWithAWrittenOffTradeIsIncomplete(t *testing.T) {
 	for _, want := range []error{client.ErrWrittenOff, nil} {
 		summary, err := o.Statement(within(t, ample), p, nil)
 		if !errors.Is(err, want) || summary.Lost != 1 {
-			t.Errorf("with %d accounted for, the statement ends with %+v and %v", p.AccountedFor, summary, err)
+			t.Errorf("without %q, the statement ends with %+v and %v", p.Without, summary, err)
 		}
-		p.AccountedFor, p.AccountedThrough = 1, summary.LastLost
+		p.Without = summary.Lacks
 	}
 }
 

@@ -3,7 +3,6 @@ package office
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -23,18 +22,25 @@ type Period struct {
 
 	// Interval asks for a line for each interval, and not for the whole period. It is whole minutes that divide an hour.
 	Interval time.Duration `json:"interval_ns,omitzero"`
-	// AsOf is the last position that counts. Zero is the ledger's last. To close a month, keep the AsOf of its Summary.
-	AsOf uint64 `json:"as_of,omitzero"`
 	// Member keeps to one member's lines. A member may ask for its own. All else takes grants that cover the whole ledger.
 	Member string `json:"member,omitempty"`
-	// AccountedFor is how many written-off trades the caller has settled by other means. To repeat a statement, repeat this with its AsOf.
-	AccountedFor uint64 `json:"-"`
-	// AccountedThrough is the position of the last of those. While any trade is written off, both must be exact.
-	// Trades can be recovered, and a count from before that would cover as many later write-offs.
-	AccountedThrough uint64 `json:"-"`
-	// ClosedWhole says that AccountedFor was zero when the period was closed. Only Corrections may ask for that.
-	ClosedWhole bool `json:"-"`
+
+	// AsOf is the last position that counts. Zero is the ledger's last. To close a month, keep the AsOf and the Without of its Summary.
+	AsOf uint64 `json:"as_of,omitzero"`
+	// Without names the written-off trades, up to AsOf, that the caller has settled by other means. They do not count, even
+	// at an office that has them, so every office gives the same answer for the same AsOf and Without.
+	Without Positions `json:"without,omitempty"`
+
+	// Through and StillWithout are the AsOf and the Without to which corrections lead. Zero is the ledger's last position.
+	Through      uint64    `json:"through,omitzero"`
+	StillWithout Positions `json:"still_without,omitempty"`
 }
+
+// Before returns the period of all deliveries before a time. Only corrections can be asked for so long a period.
+func Before(t time.Time) Period { return Period{From: time.Unix(0, 0), To: t} }
+
+// Ever returns the period of all deliveries. Only corrections can be asked for so long a period.
+func Ever() Period { return Before(time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)) }
 
 // Days returns the period of so many months and days, from a midnight in a time zone.
 func Days(first time.Time, months, days int, zone *time.Location) Period {
@@ -55,24 +61,42 @@ func dayStart(year int, month time.Month, day int, zone *time.Location) time.Tim
 	return t
 }
 
-// Check refuses a period that no office would answer for.
+// Check refuses a period for which no office would give a statement.
 func (p Period) Check() error {
+	if p.To.Sub(p.From) > deal.MaxDelivery {
+		return errPeriod
+	}
+	return p.CheckCorrections()
+}
+
+var errPeriod = code.Malformed.Errorf("a period lasts from a second to 366 days, in whole seconds")
+
+// CheckCorrections refuses a period for which no office would give corrections.
+func (p Period) CheckCorrections() error {
 	switch {
-	case !p.From.Before(p.To) || p.To.Sub(p.From) > deal.MaxDelivery || p.From.Nanosecond() != 0 || p.To.Nanosecond() != 0:
-		return code.Malformed.Errorf("a period lasts from a second to 366 days, in whole seconds")
+	case !p.From.Before(p.To) || p.From.Nanosecond() != 0 || p.To.Nanosecond() != 0:
+		return errPeriod
 	case p.Interval != 0 && (p.Interval < 0 || p.Interval%time.Minute != 0 || time.Hour%p.Interval != 0):
 		return code.Malformed.Errorf("the interval is %v; choose whole minutes that divide an hour, such as 15m", p.Interval)
 	case p.Member != "" && committee.CheckName(p.Member) != nil:
 		return code.Malformed.Errorf("%q is no member's name", p.Member)
+	case p.Through != 0 && (p.AsOf == 0 || p.Through < p.AsOf):
+		return code.Malformed.Errorf("corrections lead from one position to a later one, and not from %d to %d", p.AsOf, p.Through)
 	}
-	return nil
+	if _, err := p.Without.Spans(); err != nil {
+		return err
+	}
+	_, err := p.StillWithout.Spans()
+	return err
 }
 
 // An Account is what one member bought and sold.
 type Account struct {
-	BoughtWh Sum   `json:"bought_wh"`
-	SoldWh   Sum   `json:"sold_wh"`
-	Due      Money `json:"due"` // to the member; below zero the member pays
+	BoughtWh    Sum   `json:"bought_wh"`
+	SoldWh      Sum   `json:"sold_wh"`
+	Due         Money `json:"due"`          // to the member, which is SoldValue less BoughtValue; below zero the member pays
+	SoldValue   Money `json:"sold_value"`   // the price times the energy, over the member's sales
+	BoughtValue Money `json:"bought_value"` // and over its purchases
 }
 
 // A Line is one member's part of a period, or of one of its intervals. A member with no delivery there has none.
@@ -83,96 +107,119 @@ type Line struct {
 	OneSided Account   `json:"one_sided,omitzero"` // energy trades, which only their authors signed
 }
 
-// A Summary says what a statement rests on. It counts all refused and lost
+// A Summary says what an answer rests on. It counts all refused and lost
 // trades, because nobody can tell which period those trades were meant for.
 type Summary struct {
-	AsOf        uint64 `json:"as_of"`
-	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
-	Lost        uint64 `json:"lost"`        // trades that were written off at AsOf; with any, the statement may be short
-	Corrections uint64 `json:"corrections"` // that trades after AsOf make to this period's deals
+	AsOf         uint64    `json:"as_of"`
+	Without      Positions `json:"without"`       // the trades up to AsOf that do not count: those that the period names, and those that the office lacks
+	Through      uint64    `json:"through"`       // the position to which the corrections lead
+	StillWithout Positions `json:"still_without"` // the trades up to Through that do not count there
+	Lacks        Positions `json:"lacks"`         // the written-off trades, up to Through, that this office does not have
 
-	LostSince     uint64 `json:"lost_since,omitzero"`      // trades after AsOf that are written off; with any, the corrections may be short
-	Recovered     uint64 `json:"recovered,omitzero"`       // trades that count, and were recovered while the office stood at a given AsOf
-	Returned      uint64 `json:"returned,omitzero"`        // those of Lost that have been recovered since, and so are among the corrections
-	Spared        uint64 `json:"-"`                        // trades up to a given AsOf that count although they are written off, by the ledger's own word
-	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades after AsOf that deliver in this period
-	Unmatched     uint64 `json:"unmatched,omitzero"`       // cancellations and voids after AsOf of deals, of any period, that written-off trades may have accepted
+	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
+	Lost        uint64 `json:"lost"`        // the number of Without
+	Corrections uint64 `json:"corrections"` // that lead from AsOf to Through, for this period's deals
+
+	LostSince     uint64 `json:"lost_since,omitzero"`      // those of StillWithout that lie after AsOf; with any, the corrections may be short
+	Returned      uint64 `json:"returned,omitzero"`        // those of Without that are not of StillWithout, and so are among the corrections
+	OneSidedSince uint64 `json:"one_sided_since,omitzero"` // energy trades that deliver in this period, and count at Through but not at AsOf
+	Unmatched     uint64 `json:"unmatched,omitzero"`       // later endings and adjustments of deals, of any period, that written-off trades may have accepted
 
 	FirstUnmatched uint64 `json:"first_unmatched,omitzero"` // the position of the first of Unmatched
-	LastLost       uint64 `json:"last_lost,omitzero"`       // the position of the last of Lost
-	LastLostSince  uint64 `json:"last_lost_since,omitzero"` // and of LostSince
-	FirstRecovered uint64 `json:"first_recovered,omitzero"` // the first trade that is no longer among those, if it lies before one that is
 }
 
-// A Correction is a change that a trade after AsOf makes to a period. A statement's deals and its corrections add up to today's deals.
-type Correction struct {
-	Position uint64      `json:"position"`
-	Kind     energy.Kind `json:"kind"` // deal.KindDeal adds a deal, and the other two take one back
-	Deal     deal.ID     `json:"deal"`
-	Seller   string      `json:"seller"`
-	Buyer    string      `json:"buyer"`
-	Wh       int64       `json:"wh"`  // the change in what is delivered within the period
-	Due      Money       `json:"due"` // the change in what is due to the seller
-}
-
-// Statement gives each its lines, by time and then by name. They are whole only if it returns
-// no error. If more trades are lost than are accounted for, that is client.ErrWrittenOff, which
-// comes with the Summary. So it is if a closed period has gained trades that were accounted for. The sums are the office's word: see docs/billing.md.
+// Statement gives each its lines, by time and then by name. They are whole only if it returns no error. If the period's Without
+// does not fit the trades that are written off, the error is client.ErrWrittenOff, which comes with the Summary.
+// The sums are the office's word: see docs/billing.md.
 func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error) (*Summary, error) {
-	summary, err := callPeriod(ctx, c, officeapi.StatementPath, p, func(l *Line) error {
+	return callPeriod(ctx, c, officeapi.StatementPath, p, func(l *Line) error {
 		if err := checkNames(l.Member); err != nil {
 			return err
 		}
 		l.Start = l.Start.In(p.From.Location())
 		return each(l)
 	})
-	if err == nil && summary.Lost > p.AccountedFor {
-		err = client.ErrWrittenOff.Errorf("this statement may be short: the authority has written off %d of the ledger's trades, which `sealed settle` lists%s", summary.Lost, summary.unlessRestored())
-	}
-	if err == nil {
-		err = cmp.Or(summary.checkAccounted(p, summary.Lost), p.checkExact(summary.Lost, summary.LastLost))
-	}
-	return summary, err
 }
 
-// unlessRestored ends the complaint that too few trades are accounted for. An office that is restored from a backup takes trades
-// for late that had returned before the period was closed.
-func (s *Summary) unlessRestored() string {
-	if s.Returned == 0 {
-		return ""
-	}
-	return fmt.Sprintf(". This office counts %d as written off when the period was closed. If you closed it with fewer, do not raise --lost to match: "+
-		"the office was restored from an older backup, so start it on a later one, or on an empty database if none were lost", s.Lost)
+// A Side is a party's part in a deal.
+type Side string
+
+// The two sides.
+const (
+	Sold   Side = "sold"
+	Bought Side = "bought"
+)
+
+// A Share is what one deal adds to one line of a statement.
+type Share struct {
+	Member       string    `json:"member"`
+	Start        time.Time `json:"start"` // the line's
+	Side         Side      `json:"side"`
+	Counterparty string    `json:"counterparty"`
+	Wh           int64     `json:"wh"`    // towards the line's sold_wh or bought_wh
+	Value        Money     `json:"value"` // towards its sold_value or bought_value
+	Price        int64     `json:"price_millionths_per_kwh"`
+
+	Trade         client.ID `json:"trade"` // that accepted the deal, and by which it is read, proved and voided
+	Position      uint64    `json:"position"`
+	Deal          deal.ID   `json:"deal"`
+	DeliveryStart time.Time `json:"delivery_start"`
+	DeliveryEnd   time.Time `json:"delivery_end"`
+	SignedWh      int64     `json:"signed_wh"` // of the whole deal, as its parties signed it
+	AmountWh      int64     `json:"amount_wh"` // of the whole deal, after the adjustment in force
+	Revision      uint64    `json:"revision"`  // of that adjustment, or zero
 }
 
-// checkAccounted fails if the caller has accounted for trades that count. An office that was filled again does not know when they returned.
-func (s *Summary) checkAccounted(p Period, lost uint64) error {
-	if s.Spared == 0 || p.AccountedFor <= lost {
-		return nil
-	}
-	return client.ErrWrittenOff.Errorf("you have accounted for %d trades, but this office lacks only %d; a period that was closed without the others is not repeated or corrected, "+
-		"so compare it with a statement that has them (--lost %d)", p.AccountedFor, lost, s.Lost)
+// Items gives each the shares behind the lines of a statement, and fails as Statement does. They come by the line's start, then by
+// the start of their delivery, and then by position, with the seller's first. A deal that was adjusted to nothing has shares too.
+func (c *Client) Items(ctx context.Context, p Period, each func(*Share) error) (*Summary, error) {
+	return callPeriod(ctx, c, officeapi.ItemsPath, p, func(s *Share) error {
+		if err := checkNames(s.Member, s.Counterparty, string(s.Side)); err != nil {
+			return err
+		}
+		zone := p.From.Location()
+		s.Start, s.DeliveryStart, s.DeliveryEnd = s.Start.In(zone), s.DeliveryStart.In(zone), s.DeliveryEnd.In(zone)
+		return each(s)
+	})
 }
 
-// checkExact fails if the caller's count may be of other trades than the lost ones, of which there are so many, up to the last.
-// Trades can return and others be written off, earlier ones too, so a greater count or a later position does not cover them.
-func (p Period) checkExact(lost, last uint64) error {
-	switch {
-	case lost == 0:
-		return nil
-	case p.AccountedFor > lost:
-		return client.ErrWrittenOff.Errorf("you have accounted for %d trades, but only %d are written off, so your count may be of other trades; "+
-			"account for those that `sealed settle` now lists as written off, and for no others", p.AccountedFor, lost)
-	case p.AccountedThrough != last:
-		return client.ErrWrittenOff.Errorf("the last written-off trade is at position %d, and your count may be of other trades; "+
-			"account for all that `sealed settle` lists as written off, and say so (--lost-through %[1]d)", last)
-	}
-	return nil
+// A Correction is a change that one trade makes to a closed period. A statement's deals and its corrections add up to the deals at Through.
+type Correction struct {
+	Position uint64      `json:"position"`
+	Kind     energy.Kind `json:"kind"` // of that trade, or energy.KindWrittenOff if it counted at AsOf and is among StillWithout
+	Deal     deal.ID     `json:"deal"`
+	Seller   string      `json:"seller"`
+	Buyer    string      `json:"buyer"`
+	Wh       int64       `json:"wh"`  // the change in what is delivered within the period
+	Due      Money       `json:"due"` // the change in what is due to the seller
+
+	Trade         client.ID `json:"trade"` // that accepted the deal, as in a Share
+	By            client.ID `json:"by"`    // the trade at Position
+	Price         int64     `json:"price_millionths_per_kwh"`
+	DeliveryStart time.Time `json:"delivery_start"`
+	DeliveryEnd   time.Time `json:"delivery_end"`
+	BeforeWh      int64     `json:"before_wh"` // the amount of the whole deal that was owed before this change
+	AfterWh       int64     `json:"after_wh"`  // and after it
 }
 
-// Corrections gives each the corrections to a period that was closed at its AsOf, by position.
-// The error is client.ErrWrittenOff unless all write-offs are accounted for, those at AsOf and later ones.
-// So it is if a trade was recovered at that very position, and the period does not say whether it was closed before.
+// Within returns the correction as it would be for another period, such as one month of a longer one.
+func (c Correction) Within(p Period) Correction {
+	delivery := officeapi.Delivery{Start: c.DeliveryStart.Unix(), End: c.DeliveryEnd.Unix()}
+	c.Wh = delivery.Within(c.AfterWh, p.From.Unix(), p.To.Unix()) - delivery.Within(c.BeforeWh, p.From.Unix(), p.To.Unix())
+	c.Due = Money{SumOf(c.Wh * c.Price)}
+	return c
+}
+
+func (c *Correction) check() error {
+	length := c.DeliveryEnd.Sub(c.DeliveryStart)
+	if length < time.Second || length > deal.MaxDelivery || min(c.BeforeWh, c.AfterWh) < 0 {
+		return client.ErrMalformed.Errorf("the office's answer has a correction to a deal that cannot be; if the office is of an earlier release, upgrade it")
+	}
+	return checkNames(c.Seller, c.Buyer, string(c.Kind))
+}
+
+// Corrections gives each the corrections to a period that was closed at its AsOf, by position. The period may be of any length.
+// The error is client.ErrWrittenOff unless both Without and StillWithout fit the trades that are written off.
 func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correction) error) error {
 	_, err := c.Review(ctx, p, each)
 	return err
@@ -180,26 +227,14 @@ func (c *Client) Corrections(ctx context.Context, p Period, each func(*Correctio
 
 // Review is Corrections, and also returns the Summary that a statement would have. That comes with client.ErrWrittenOff too.
 func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) error) (*Summary, error) {
-	summary, err := callPeriod(ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
-		if err := checkNames(change.Seller, change.Buyer, string(change.Kind)); err != nil {
+	return callPeriod(ctx, c, officeapi.CorrectionsPath, p, func(change *Correction) error {
+		if err := change.check(); err != nil {
 			return err
 		}
+		zone := p.To.Location()
+		change.DeliveryStart, change.DeliveryEnd = change.DeliveryStart.In(zone), change.DeliveryEnd.In(zone)
 		return each(change)
 	})
-	switch {
-	case err != nil:
-	case summary.LostSince > 0 && summary.Lost+summary.LostSince > p.AccountedFor:
-		err = client.ErrWrittenOff.Errorf("these corrections may be short: the authority has written off %d of the trades after position %d, which `sealed settle` lists%s",
-			summary.LostSince, summary.AsOf, summary.unlessRestored())
-	case summary.Lost > p.AccountedFor:
-		err = client.ErrWrittenOff.Errorf("these corrections are to a period that lacked %d written-off trades; give the number that you closed it with (--lost)%s", summary.Lost, summary.unlessRestored())
-	case summary.Recovered > 0 && p.AccountedFor == 0 && !p.ClosedWhole:
-		err = client.ErrWrittenOff.Errorf("these corrections may lack %d trades that were recovered at position %d itself; say how many were written off when the period was closed, even if none (--lost)", summary.Recovered, summary.AsOf)
-	default:
-		lost, last := summary.Lost+summary.LostSince, max(summary.LastLost, summary.LastLostSince)
-		err = cmp.Or(summary.checkAccounted(p, lost), p.checkExact(lost, last))
-	}
-	return summary, err
 }
 
 // checkNames keeps an office from putting a formula in a spreadsheet, or a control character on a terminal.
@@ -214,7 +249,11 @@ func checkNames(names ...string) (err error) {
 }
 
 func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*Summary, error) {
-	if err := p.Check(); err != nil {
+	corrects, check := path == officeapi.CorrectionsPath, p.Check
+	if corrects {
+		check = p.CheckCorrections
+	}
+	if err := check(); err != nil {
 		return nil, err
 	}
 	p.From, p.To = p.From.UTC(), p.To.UTC()
@@ -224,17 +263,19 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	}
 	secret, _ := c.member.Keys().GrantKey()
 	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
-	summary, err := call[Summary](ctx, c, fmt.Sprint(path, "?", officeapi.AccountedFor, "=", p.AccountedFor), request, each)
-	if err != nil || p.AsOf == 0 {
-		return summary, err
+	summary, err := call[Summary](ctx, c, path, request, each)
+	if err != nil {
+		return nil, err
 	}
-	spans, err := c.member.WrittenOff(ctx)
-	var writtenOff uint64
-	for _, span := range spans {
-		if span.First <= p.AsOf {
-			writtenOff += min(span.Last, p.AsOf) - span.First + 1
-		}
+	if err := summary.check(); err != nil {
+		return nil, err
 	}
-	summary.Spared = writtenOff - min(writtenOff, summary.Lost)
-	return summary, err
+	var writtenOff []client.Span
+	if p.AsOf != 0 {
+		writtenOff, err = c.member.WrittenOff(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return summary, p.checkLosses(summary, writtenOff, corrects)
 }

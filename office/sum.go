@@ -25,6 +25,18 @@ func (s *Sum) Add(t Sum) {
 	s.high, s.low = s.high+t.high+int64(carry), low
 }
 
+// Sub takes t from s.
+func (s *Sum) Sub(t Sum) {
+	low, borrow := bits.Sub64(s.low, t.low, 0)
+	s.high, s.low = s.high-t.high-int64(borrow), low
+}
+
+// Words returns the total in two's complement.
+func (s Sum) Words() (high int64, low uint64) { return s.high, s.low }
+
+// SumOfWords is the inverse of Words.
+func SumOfWords(high int64, low uint64) Sum { return Sum{high, low} }
+
 // Big returns the total as a big integer.
 func (s Sum) Big() *big.Int {
 	n := big.NewInt(s.high)

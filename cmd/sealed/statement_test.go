@@ -1,22 +1,22 @@
 package main
 
 import (
-	"regexp"
 	"strings"
 	"testing"
 
 	"tidewater.example/sealed/office"
 )
 
-// The period was closed whole. This office was restored from a backup that lacked nine of its trades, and five more were written off later.
+// The period was closed whole. This office was restored from a backup that lacks nine of its trades, and five more were written off later.
 func TestNoAdviceRepeatsTheCountOfAnOfficeThatMayBeRestored(t *testing.T) {
-	restored := &office.Summary{AsOf: 40, Lost: 9, Returned: 9, LastLost: 9, LostSince: 5, LastLostSince: 85}
+	restored := &office.Summary{AsOf: 40, Without: "1-9", Through: 90, StillWithout: "1-9,81-85", Lacks: "1-9,81-85", Lost: 9, LostSince: 5}
 	for _, corrections := range []bool{false, true} {
-		var said strings.Builder
-		(&statementCommand{Corrections: corrections}).report(&said, restored, 0)
-		advisesIt := regexp.MustCompile(`--lost (9|14)|give that number`).MatchString(said.String())
-		if advisesIt || !strings.Contains(said.String(), "with which you closed the period") {
-			t.Errorf("with corrections %t, it says:\n%s", corrections, &said)
+		for _, whole := range []bool{false, true} {
+			var said strings.Builder
+			(&statementCommand{Corrections: corrections}).report(&said, restored, whole)
+			if strings.Contains(said.String(), "--without 1-9") != whole {
+				t.Errorf("with corrections %t, of an answer that is whole %t, it says:\n%s", corrections, whole, &said)
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -59,7 +60,9 @@ func samePlace(t *testing.T, receipt, stored string) {
 
 // checkBooks shows that the office answers from its old database as it did before.
 func checkBooks(t *testing.T) {
-	if got, want := as(t, "settlement", "statement", "--month", "2027-06", "--zone", "UTC"), file(t, "statement.csv"); got != want {
+	statement := as(t, "settlement", "statement", "--month", "2027-06", "--zone", "UTC")
+	laterColumns := regexp.MustCompile(`(?m)(,[^,\n]+){2}$`) // sold_value and bought_value
+	if got, want := laterColumns.ReplaceAllString(statement, ""), file(t, "statement.csv"); got != want {
 		t.Errorf("the statement was\n%s\nand is now\n%s", want, got)
 	}
 	inbox := as(t, "m0", "inbox", "--json")

@@ -10,7 +10,6 @@ package books
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
@@ -34,7 +33,7 @@ import (
 //go:embed schema.sql
 var schema string
 
-const schemaVersion = 2
+const schemaVersion = 3
 
 // A dialect is all that differs between the two databases.
 type dialect struct {
@@ -43,6 +42,7 @@ type dialect struct {
 	hasSchema     string             // a query
 	parameter     func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
 	among         func(positions []int64) (condition string, argument any)
+	amongDeals    func(ids [][]byte) (condition string, args []any)
 	snapshot      *sql.TxOptions // of a transaction that reads the tables of one moment
 	beforeWriting string         // a statement, after which no other transaction writes
 	atOpening     string         // a statement that runs once the tables exist, or nothing
@@ -50,12 +50,14 @@ type dialect struct {
 
 var (
 	postgres = &dialect{
-		insert:    "INSERT",
-		types:     strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;"),
-		hasSchema: `SELECT to_regclass('office') IS NOT NULL`,
-		parameter: func(n int) string { return fmt.Sprint("$", n) },
-		among:     func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
-		snapshot:  &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+		insert: "INSERT",
+		types: strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;",
+			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;"),
+		hasSchema:  `SELECT to_regclass('office') IS NOT NULL`,
+		parameter:  func(n int) string { return fmt.Sprint("$", n) },
+		among:      func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
+		amongDeals: func(ids [][]byte) (string, []any) { return `deal = ANY($1)`, []any{ids} },
+		snapshot:   &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
 		// The server may still be committing for an office that was killed, and the lock waits for that. The
 		// limits end the session of one whose machine has died, which would hold the lock for two hours.
 		beforeWriting: `SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
@@ -67,18 +69,27 @@ var (
 	}
 	sqlite = &dialect{
 		insert:    "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
-		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", ""),
+		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", "", "{uncompressed totals}", ""),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter: func(int) string { return "?" },
 		among: func(positions []int64) (string, any) {
 			array, _ := json.Marshal(positions) // integers always encode
 			return `position IN (SELECT value FROM json_each($1))`, string(array)
 		},
+		amongDeals: func(ids [][]byte) (_ string, args []any) {
+			for _, id := range ids {
+				args = append(args, id)
+			}
+			return `deal IN (?` + strings.Repeat(",?", len(ids)-1) + `)`, args
+		},
 	}
 )
 
 // Books are the office's tables. They are safe for concurrent use, with one call of Follow at a time.
 type Books struct {
+	// Zone is the one at whose midnights the totals are cut. It starts as UTC, and may be set before the books are run.
+	Zone *time.Location
+
 	dialect *dialect
 	writer  *sql.DB // apart from the readers, so that no crowd of queries holds up following
 	readers *sql.DB
@@ -94,6 +105,8 @@ type Books struct {
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
 	endings      knownEndings
+	members      recentMembers
+	rereads      bool // the migration has left trades to be read from the ledger again
 
 	// beforeCommit is given trades, and a roster that covers them, before the tables have them. It is set before they are followed.
 	beforeCommit func([]*client.Trade, *client.Roster)
@@ -108,7 +121,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
-	b := &Books{ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
+	b := &Books{Zone: time.UTC, ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
 	if err := b.connect(database); err != nil {
@@ -139,18 +152,28 @@ func (b *Books) resume(ctx context.Context) error {
 		err := v.tx.QueryRowContext(v.ctx, `UPDATE office SET version = version RETURNING version, ledger, position`).Scan(&h.version, &h.ledger, &h.position)
 		switch {
 		case err != nil:
-		case h.version != 1 && h.version != schemaVersion:
+		case h.version < 1 || h.version > schemaVersion:
 			err = fmt.Errorf("its schema has version %d, but this build reads up to %d; use a matching build", h.version, schemaVersion)
 		case !bytes.Equal(h.ledger, b.ledger[:]):
 			err = errors.New("it holds another ledger's books; give each ledger its own")
 		case h.version == 1:
-			err = v.migrate(h.ledger, h.position)
+			err = v.migrateFrom1(h.ledger, h.position)
+		case h.version == 2:
+			err = v.exec(fenceVersion2)
 		}
 		if err != nil {
 			return err
 		}
 		if err := v.checkHead(b.ledger[:], 0); err != nil {
 			return err
+		}
+		if err := v.checkTotal(); err != nil {
+			return err
+		}
+		if v.head.version == 2 {
+			if b.rereads, err = v.migrateFrom2(); err != nil {
+				return err
+			}
 		}
 		b.position = uint64(v.head.position)
 		b.unchecked.Store(uint64(v.head.unchecked))
@@ -159,7 +182,10 @@ func (b *Books) resume(ctx context.Context) error {
 			b.returns.last.Store(comebacks[0].number)
 			b.returns.posted.Store(comebacks[0].number)
 		}
-		return cmp.Or(err, v.checkTotal())
+		if err != nil {
+			return err
+		}
+		return b.members.load(v)
 	})
 }
 
@@ -177,7 +203,7 @@ func (v *view) create(ledger []byte) error {
 // checkTotal notices rows that are missing together with their part of the sums, as in a file that was copied while it was written.
 func (v *view) checkTotal() error {
 	var sum, total int64
-	err := v.query(`SELECT sum FROM sums WHERE list <> $1`, []any{totalList.name}, []any{&sum}, func() { total = plus(total, sum) })
+	err := v.query(`SELECT sum FROM sums WHERE list <> $1 AND list NOT IN ($2, $3)`, []any{totalList.name, returnsList.name, oldReturnName}, []any{&sum}, func() { total = plus(total, sum) })
 	if err == nil && total != v.head.total {
 		return v.damaged("sums does not add up to the total in office")
 	}

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
@@ -122,6 +123,32 @@ func medley(m *markettest.Market, count int) (trades []*client.Trade) {
 	return markettest.Number(1, trades...)
 }
 
+// adjustedMedley is a medley in which the office also adjusts deals, with few revisions and amounts, so that many are whole and some tie.
+func adjustedMedley(t *testing.T, m *markettest.Market, count int) (trades []*client.Trade) {
+	random := rand.New(rand.NewPCG(7, 8))
+	var deals []*deal.Terms
+	for _, saved := range medley(m, count) {
+		trades = append(trades, saved)
+		v, err := deal.Judge(saved, m.Roster)
+		must(t, err)
+		if v.Kind == deal.KindDeal {
+			deals = append(deals, v.Terms)
+		}
+		if len(deals) == 0 || random.IntN(3) != 0 {
+			continue
+		}
+		d := deals[random.IntN(len(deals))]
+		a := deal.Adjustment{Revision: 1 + random.Uint64N(2), AmountWh: d.AmountWh * random.Uint64N(3) / 2}
+		for _, party := range []string{d.Seller, d.Buyer} {
+			if random.IntN(4) != 0 {
+				trades = append(trades, m.Adjust(*d, party, a.Revision, a.AmountWh))
+				trades[len(trades)-1].Time = saved.Time
+			}
+		}
+	}
+	return markettest.Number(1, trades[:count]...)
+}
+
 // A model is the slow and plain twin of the books: the rules of docs/spec/deals.md over maps and big integers.
 type model struct {
 	deals    map[deal.ID]*deal.Terms
@@ -134,7 +161,7 @@ type model struct {
 
 func newModel(t *testing.T, m *markettest.Market, trades []*client.Trade) *model {
 	o := &model{deals: map[deal.ID]*deal.Terms{}, accepted: map[deal.ID]uint64{}, ended: map[deal.ID]uint64{}, kinds: map[energy.Kind]uint64{}}
-	told := make(map[string]bool)
+	told, adjusted := make(map[string]bool), make(map[deal.ID]deal.Adjustment)
 	for _, saved := range trades {
 		v, err := deal.Judge(saved, m.Roster)
 		must(t, err)
@@ -148,12 +175,26 @@ func newModel(t *testing.T, m *markettest.Market, trades []*client.Trade) *model
 		case v.Kind == deal.KindVoid:
 			told[id+v.To] = true
 			v.Ends = told[id+v.Terms.Seller] && told[id+v.Terms.Buyer]
+		case v.Kind == deal.KindAdjust:
+			a, old := *v.Adjustment, adjusted[v.Deal]
+			id += fmt.Sprint(" ", a.Revision, a.AmountWh)
+			told[id+v.To] = true
+			whole := a.Alone || told[id+v.Terms.Seller] && told[id+v.Terms.Buyer]
+			if whole && (a.Revision > old.Revision || a.Revision == old.Revision && a.AmountWh < old.AmountWh) {
+				adjusted[v.Deal] = a
+			}
 		}
 		if v.Ends && o.ended[v.Deal] == 0 {
 			o.ended[v.Deal] = saved.Position
 		}
 	}
 	maps.DeleteFunc(o.deals, func(id deal.ID, _ *deal.Terms) bool { return o.ended[id] > 0 })
+	for id, a := range adjusted {
+		if signed := o.deals[id]; signed != nil {
+			o.deals[id] = new(*signed)
+			o.deals[id].AmountWh = a.AmountWh
+		}
+	}
 	return o
 }
 
@@ -173,6 +214,8 @@ func (c cells) add(n *big.Int, name ...any) {
 func (c cells) sell(seller, buyer string, start time.Time, oneSided bool, wh, due *big.Int) {
 	c.add(wh, seller, start.Unix(), oneSided, "sold")
 	c.add(wh, buyer, start.Unix(), oneSided, "bought")
+	c.add(due, seller, start.Unix(), oneSided, "sold for")
+	c.add(due, buyer, start.Unix(), oneSided, "bought for")
 	c.add(due, seller, start.Unix(), oneSided, "due")
 	c.add(new(big.Int).Neg(due), buyer, start.Unix(), oneSided, "due")
 }
@@ -206,6 +249,8 @@ func cellsOf(lines []office.Line) cells {
 		for oneSided, a := range map[bool]office.Account{false: l.Account, true: l.OneSided} {
 			c.add(a.SoldWh.Big(), l.Member, l.Start.Unix(), oneSided, "sold")
 			c.add(a.BoughtWh.Big(), l.Member, l.Start.Unix(), oneSided, "bought")
+			c.add(a.SoldValue.Billionths.Big(), l.Member, l.Start.Unix(), oneSided, "sold for")
+			c.add(a.BoughtValue.Billionths.Big(), l.Member, l.Start.Unix(), oneSided, "bought for")
 			c.add(a.Due.Billionths.Big(), l.Member, l.Start.Unix(), oneSided, "due")
 		}
 	}
@@ -216,10 +261,20 @@ func (c cells) equal(other cells) bool {
 	return len(c) > 0 && maps.EqualFunc(c, other, func(a, b *big.Int) bool { return a.Cmp(b) == 0 })
 }
 
+func lostAmong(trades []*client.Trade) office.Positions {
+	var lost officeapi.Set
+	for _, t := range trades {
+		if t.WrittenOff {
+			lost = lost.With(client.Span{First: t.Position, Last: t.Position})
+		}
+	}
+	return office.Positions(lost.String())
+}
+
 func TestStatementsAndCorrectionsAgreeWithTheRules(t *testing.T) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m := markettest.New(t, names...)
-		trades := medley(m, 900)
+		trades := adjustedMedley(t, m, 900)
 		b := open(t, newDatabase(t), m, trades...)
 		const closed = 400
 		then, now := newModel(t, m, trades[:closed]), newModel(t, m, trades)
@@ -228,11 +283,7 @@ func TestStatementsAndCorrectionsAgreeWithTheRules(t *testing.T) {
 		for _, p := range []office.Period{days(time.October, 1, 1, 0), days(time.November, 1, 1, 0), quarters, own} {
 			lines, summary := statement(t, b, p)
 			want := office.Summary{AsOf: 900, Refused: now.kinds[energy.KindRefused] + now.kinds[energy.KindMalformed], Lost: now.kinds[energy.KindWrittenOff]}
-			for _, trade := range trades {
-				if trade.WrittenOff {
-					want.LastLost = trade.Position
-				}
-			}
+			want.Through, want.Without, want.StillWithout, want.Lacks = 900, lostAmong(trades), lostAmong(trades), lostAmong(trades)
 			if !cellsOf(lines).equal(now.cells(p)) || *summary != want {
 				t.Errorf("%+v: the statement is wrong, or %+v is not %+v", p, summary, want)
 			}

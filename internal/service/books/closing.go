@@ -1,163 +1,131 @@
 package books
 
+// What is owed is a pure function of the trades that count. This file has that function, and no other judges a deal for a bill.
+
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/office"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
-// A comeback records that a written-off trade was posted after all, with what it takes to see the books as they were before.
-// It has no row of its own, so that the other tables stay a function of the ledger. It is the key of a sum,
-// and returnsList takes all those sums away again, so that the total is unchanged.
-type comeback struct {
-	position, postedAt int64 // the trade's, and that of the books at the time
-	number             int64 // from 1, in the order of posting. With 0, the rest is unknown.
-	accepted, ended    int64 // the positions at which the books had the trade's deal accepted and ended until then, or zero
-}
-
-const (
-	comebackName   = "return"
-	comebackFormat = "%d %d %d"
-)
-
-var returnsList = list{name: "returns"}
-
-func (c *comeback) key() (_ list, checksum int64) {
-	key := list{name: comebackName, major: c.postedAt, minor: c.position}
-	if c.number == 0 {
-		return key, checksumOf(&key.major, &key.minor)
-	}
-	key.member = fmt.Sprintf(comebackFormat, c.number, c.accepted, c.ended)
-	return key, checksumOf(&key.major, &key.minor, &key.member)
-}
-
-// noteComeback is called before the trade is posted.
-func (e *edit) noteComeback(p *posting, number int64) error {
-	c := comeback{position: p.trade.position, postedAt: e.head.position, number: number}
-	if p.sale.deal != nil {
-		first, err := e.endedDeal(&ending{deal: p.sale.deal, delivery: p.sale.delivery})
-		if err != nil {
-			return err
-		}
-		c.accepted = first.position
-		if c.ended, err = e.endedBy(&p.sale, math.MaxInt64); err != nil {
-			return err
-		}
-	}
-	key, checksum := c.key()
-	e.comeback = number
-	e.changes[key], e.changes[returnsList] = checksum, plus(0, -checksum)
-	return nil
-}
-
-// comebacks returns them all, the latest first.
-func (v *view) comebacks() (all []comeback, _ error) {
-	var key list
-	var sum int64
-	err := v.query(`SELECT major, minor, member FROM sums WHERE list = $1`, []any{comebackName}, []any{&key.major, &key.minor, &key.member}, func() {
-		c := comeback{position: key.minor, postedAt: key.major}
-		fmt.Sscanf(key.member, comebackFormat, &c.number, &c.accepted, &c.ended) // the sum shows any damage
-		_, checksum := c.key()
-		all, sum = append(all, c), plus(sum, -checksum)
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(all, func(a, b comeback) int { return cmp.Compare(b.number, a.number) })
-	return all, v.checkSum(sum, returnsList, 0)
-}
-
-// A closing is the books as they stood at a position. The trades that have come back since are no part of it.
+// A closing says which trades count: those up to a position, without some that were written off.
+// It is no fact of this office's history, so all offices that have those trades give the same answers for it.
 type closing struct {
-	asOf    int64
-	summary office.Summary        // with the trades that are left out counted
-	late    map[int64]bool        // the positions of those that have come back since
-	deals   map[string]closedDeal // that such a trade is about
+	asOf    uint64
+	without officeapi.Set // up to asOf
 }
 
-// A closedDeal is one of which the rows no longer say how it stood at a closing.
-type closedDeal struct {
-	stood      bool
-	acceptance int64 // the position of any up to the closing, or zero
+func (c closing) has(position int64) bool {
+	return uint64(position) <= c.asOf && !c.without.Has(uint64(position))
 }
 
-// closing returns the books of a period's AsOf, or else those of the last position.
-//
-// On an idle ledger a trade can come back while the books stay at that very position. Whether a period was closed before
-// or after then shows only in how many written-off trades were accounted for, since each comeback left one fewer.
-func (v *view) closing(p office.Period, through uint64) (*closing, error) {
-	asOf := cmp.Or(p.AsOf, through)
-	c := &closing{int64(asOf), office.Summary{AsOf: asOf}, make(map[int64]bool), make(map[string]closedDeal)}
-	if err := v.leftOut(func(position uint64, kind energy.Kind) { c.countLeftOut(position, through, kind) }); err != nil {
-		return nil, err
+func (c closing) positions() officeapi.Set { return officeapi.Through(c.asOf).Minus(c.without) }
+
+// differences returns the positions that count in one of two closings, and not in the other.
+func differences(a, b closing) officeapi.Set {
+	return a.positions().Minus(b.positions()).With(b.positions().Minus(a.positions())...)
+}
+
+// A standing is what some trades make of one sale.
+type standing struct {
+	accepted     int64 // the first position that accepts it, or zero
+	ended        bool
+	wh, revision int64 // of the adjustment in force, or else the signed amount and zero
+}
+
+func (s standing) stands() bool { return s.accepted != 0 && !s.ended }
+
+// owed returns the amount of the whole sale that is billed.
+func (s standing) owed() int64 {
+	if !s.stands() {
+		return 0
 	}
-	all, err := v.comebacks()
-	for i := 0; err == nil && i < len(all); i++ {
-		switch back := all[i]; {
-		case back.position > c.asOf || back.postedAt < c.asOf || back.postedAt == c.asOf && p.AsOf == 0:
-		case back.number == 0 || back.postedAt == c.asOf && c.summary.Lost >= p.AccountedFor:
-			c.summary.Recovered++
+	return s.wh
+}
+
+// standingOf applies the rules of docs/spec/deals.md to a sale and its changes, which are in order.
+func standingOf(sold *sale, changes []change, counts func(position int64) bool) standing {
+	s := standing{wh: sold.wh}
+	if counts(sold.position) {
+		s.accepted = sold.position
+	}
+	for i := range changes {
+		c := &changes[i]
+		if !counts(c.position) {
+			continue
+		}
+		whole := func() bool {
+			return c.alone != 0 || slices.ContainsFunc(changes[:i], func(first change) bool { return c.completes(&first) && counts(first.position) })
+		}
+		switch energy.Kind(c.kind) {
+		case deal.KindDeal:
+			s.accepted = cmp.Or(s.accepted, c.position)
+		case deal.KindAdjust:
+			inForce := deal.Adjustment{Revision: uint64(s.revision), AmountWh: uint64(s.wh)}
+			if (deal.Adjustment{Revision: uint64(c.revision), AmountWh: uint64(c.wh)}).Overrides(inForce) && whole() {
+				s.wh, s.revision = c.wh, c.revision
+			}
 		default:
-			err = c.undo(v, back)
+			s.ended = s.ended || whole()
 		}
 	}
-	first := max(c.summary.LastLost, c.summary.LastLostSince)
-	for _, back := range all {
-		if position := uint64(back.position); position < first && !c.late[back.position] {
-			first, c.summary.FirstRecovered = position, position
+	return s
+}
+
+// completes reports whether c tells one party what an earlier void or adjustment has told the other.
+func (c *change) completes(first *change) bool {
+	return c.kind == first.kind && c.revision == first.revision && c.wh == first.wh && c.sentTo != first.sentTo
+}
+
+// decisive sorts a deal's changes, and keeps only the first acceptance and the first cancellation that each closing has.
+// The others change nothing, and a party can save any number of them.
+func decisive(changes []change, closings ...closing) []change {
+	if len(changes) == 1 {
+		return changes
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.position, b.position) })
+	type first struct {
+		kind    string
+		closing int
+	}
+	seen := make(map[first]bool)
+	return slices.DeleteFunc(changes, func(c change) bool {
+		needed := c.sentTo != ""
+		for i, closed := range closings {
+			if closed.has(c.position) && !seen[first{c.kind, i}] {
+				seen[first{c.kind, i}], needed = true, true
+			}
 		}
-	}
-	return c, err
+		return !needed
+	})
 }
 
-func (c *closing) countLeftOut(position, through uint64, kind energy.Kind) {
-	switch lost, closed := kind == energy.KindWrittenOff, int64(position) <= c.asOf; {
-	case lost && closed:
-		c.summary.Lost++
-		c.summary.LastLost = max(c.summary.LastLost, position)
-	case lost && position <= through:
-		c.summary.LostSince++
-		c.summary.LastLostSince = max(c.summary.LastLostSince, position)
-	case closed:
-		c.summary.Refused++
-	}
+// A step is what one trade changes in a sale on the way from one closing to another.
+// On that way the trades in which the two differ are added or taken out in the order of their positions.
+type step struct {
+	position      int64
+	kind          energy.Kind // the trade's, or energy.KindWrittenOff if it is taken out
+	sold          *sale
+	before, after int64 // the amount of the whole sale that is owed
+	accepted      int64 // the position that accepts it in the first closing, or else in the second
 }
 
-// undo takes a comeback out of the closing, after all later ones.
-func (c *closing) undo(v *view, back comeback) error {
-	trades, err := v.tradesAt(back.position)
-	if err != nil {
-		return err
+// stepAt returns the step of a trade about a sale, and whether it changes what is owed.
+// If the sale is the same at both ends, as when it is accepted and cancelled on the way, none of its trades does.
+func stepAt(position int64, kind energy.Kind, sold *sale, changes []change, from, to closing) (_ step, changesIt bool) {
+	upTo := func(last int64) int64 {
+		return standingOf(sold, changes, func(p int64) bool { return p <= last && to.has(p) || p > last && from.has(p) }).owed()
 	}
-	c.late[back.position] = true
-	c.countLeftOut(uint64(back.position), uint64(c.asOf), energy.KindWrittenOff)
-	c.summary.Returned++
-	switch t := trades[0]; energy.Kind(t.kind) {
-	case energy.KindRefused, energy.KindMalformed:
-		c.summary.Refused--
-	case deal.KindDeal, deal.KindCancel, deal.KindVoid:
-		by := func(position int64) bool { return 0 < position && position <= c.asOf }
-		d := c.deals[string(t.deal)]
-		d.stood = by(back.accepted) && !by(back.ended)
-		if t.kind == string(deal.KindDeal) {
-			d.acceptance = t.position
-		} else if by(back.accepted) {
-			d.acceptance = back.accepted
-		}
-		c.deals[string(t.deal)] = d
+	first, second := standingOf(sold, changes, from.has), standingOf(sold, changes, to.has)
+	s := step{position: position, kind: kind, sold: sold, before: first.owed(), after: second.owed(), accepted: cmp.Or(first.accepted, second.accepted)}
+	if s.before != s.after && len(changes) > 0 {
+		s.before, s.after = upTo(position-1), upTo(position)
 	}
-	return nil
-}
-
-// counts reports whether a sale stood at the closing, given the position that has ended it, or zero.
-func (c *closing) counts(sold *sale, endedBy int64) bool {
-	if d, changed := c.deals[string(sold.deal)]; changed {
-		return d.stood
+	if !to.has(position) {
+		s.kind = energy.KindWrittenOff
 	}
-	return sold.position <= c.asOf && !c.late[sold.position] && (endedBy == 0 || endedBy > c.asOf)
+	return s, s.before != s.after
 }

@@ -23,16 +23,16 @@ func closeAsTradesReturn(t *testing.T, period office.Period) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		type closed struct {
 			office.Period
-			lines   []office.Line
-			refused uint64
+			lines         []office.Line
+			refused, lost uint64
 		}
 		m := markettest.New(t, names...)
-		all, b := medley(m, 150), open(t, newDatabase(t), m)
+		all, b := adjustedMedley(t, m, 150), open(t, newDatabase(t), m)
 		var closings []closed
 		check := func(c closed, trades []*client.Trade) {
 			lines, summary := statement(t, b, c.Period)
 			billed, today := cellsOf(lines), newModel(t, m, trades).cells(c.Period)
-			if !billed.equal(cellsOf(c.lines)) || summary.Lost != c.AccountedFor || summary.Refused != c.refused {
+			if !billed.equal(cellsOf(c.lines)) || summary.Lost != c.lost || summary.Refused != c.refused {
 				t.Errorf("%+v is not repeated at position %d: %+v", c.Period, len(trades), summary)
 			}
 			_, err := b.Corrections(t.Context(), c.Period, b.Position(), func(k *office.Correction) error {
@@ -57,9 +57,10 @@ func closeAsTradesReturn(t *testing.T, period office.Period) {
 				p := period
 				p.Member = member
 				lines, summary := statement(t, b, p)
-				p.AsOf, p.AccountedFor = summary.AsOf, summary.Lost
-				closings = append(closings, closed{p, lines, summary.Refused})
+				p.AsOf, p.Without = summary.AsOf, summary.Without
+				closings = append(closings, closed{p, lines, summary.Refused, summary.Lost})
 			}
+			must(t, b.RollUp(t.Context(), uint64(length-step%2*25)))
 			for _, c := range closings {
 				check(c, trades)
 			}
@@ -77,7 +78,7 @@ func TestCorrectionsCountTheEndingOfADealThatIsWrittenOff(t *testing.T) {
 		from             time.Time
 		unmatched, first uint64
 	}{{"", terms.Start, 1, 2}, {"ann", terms.Start, 1, 2}, {"cho", terms.Start, 0, 0}, {"", terms.Start.AddDate(0, 1, 0), 1, 2}} {
-		p := office.Period{From: c.from, To: c.from.Add(time.Hour), AsOf: 1, AccountedFor: 1, Member: c.member}
+		p := office.Period{From: c.from, To: c.from.Add(time.Hour), AsOf: 1, Without: "1", Member: c.member}
 		summary, err := b.Corrections(t.Context(), p, b.Position(), nil)
 		if err != nil || summary.Unmatched != c.unmatched || summary.FirstUnmatched != c.first {
 			t.Errorf("for %+v, they end with %+v and %v", c, summary, err)

@@ -20,14 +20,19 @@ import (
 type edit struct {
 	*view
 	changes  map[list]int64
-	comeback int64 // the number of one that it posts, or zero
+	named    []naming // the trades that it adds to members' lists
+	repeats  []row    // the changes for the acceptances that deals has not taken
+	comeback int64    // the number of one that it posts, or zero
 }
+
+func newEdit(v *view) *edit { return &edit{view: v, changes: make(map[list]int64)} }
 
 // write runs an edit of tables that stand where this office left them.
 func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	position, unchecked, comeback := int64(b.Position()), int64(0), int64(0)
+	position := int64(b.Position())
+	var e *edit
 	err := b.transact(ctx, b.writer, maxSilence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], position); err != nil {
 			return err
@@ -35,17 +40,18 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 		if v.head.position != position {
 			return code.BadConfig.Errorf("database: its position has changed, so another office writes to it; run one office, and start it again")
 		}
-		e := &edit{view: v, changes: make(map[list]int64)}
+		e = newEdit(v)
 		if err := do(e); err != nil {
 			return err
 		}
-		position, unchecked, comeback = e.head.position, e.head.unchecked, e.comeback
+		e.sumMembers(position)
 		return e.storeSums()
 	})
 	if err == nil {
-		b.unchecked.Store(uint64(unchecked))
-		b.returns.posted.Store(max(b.returns.posted.Load(), comeback))
-		b.advance(uint64(position))
+		b.members.add(e.named, e.head.position)
+		b.unchecked.Store(uint64(e.head.unchecked))
+		b.returns.posted.Store(max(b.returns.posted.Load(), e.comeback))
+		b.advance(uint64(e.head.position))
 	}
 	return err
 }
@@ -86,13 +92,16 @@ func (e *edit) post(batch []*posting) error {
 		case deal.KindDeal, energy.KindEnergy:
 			add(&p.sale)
 		case deal.KindVoid:
-			sent := void{position: p.trade.position, deal: p.trade.deal, reason: []byte(p.reason), sentTo: string(p.trade.counterparty), delivery: p.sale.delivery}
+			sent := void{position: p.trade.position, deal: p.trade.deal, reason: p.change.reason, sentTo: string(p.trade.counterparty), delivery: p.sale.delivery}
 			add(&sent)
 			var err error
 			end.position, err = voids.add(e.view, sent)
 			if err != nil {
 				return err
 			}
+		}
+		if p.change != nil {
+			add(p.change)
 		}
 		if p.ends {
 			end.position = p.trade.position
@@ -106,7 +115,7 @@ func (e *edit) post(batch []*posting) error {
 			return err
 		}
 	}
-	return nil
+	return e.insert(e.repeats)
 }
 
 // knownVoids are those of the deliveries that an edit has read, with its own, by deal.
@@ -149,6 +158,9 @@ func (k knownVoids) add(v *view, sent void) (int64, error) {
 // insert adds rows of one table, in order. In a table that has each deal once, a deal's first row stays.
 // Two indexes see to that, so that a deal counts once even if one of them is damaged.
 func (e *edit) insert(rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
 	added, err := e.addRows(rows)
 	for i := 0; err == nil && i < len(rows); i++ {
 		if added == len(rows) {
@@ -205,7 +217,10 @@ func (e *edit) displace(r row) error {
 	case position == 0:
 		return e.damaged("the indexes of %s disagree about the deal of trade %d", r.table(), positionOf(r))
 	case position <= positionOf(r):
+		e.noteRepeat(r)
 		return nil
+	case position <= e.head.position: // a later one is unchecked, and is yet to be posted
+		e.noteRepeat(rival)
 	}
 	if err := e.remove(rival); err != nil {
 		return err
@@ -213,6 +228,13 @@ func (e *edit) displace(r row) error {
 	e.count(r, 1)
 	_, err = e.insertMany(r.table(), "", 1, func(args []any, _ int) []any { return appendValues(args, r) })
 	return err
+}
+
+// noteRepeat keeps an acceptance that is not its deal's first. It counts in a closing that leaves out the first.
+func (e *edit) noteRepeat(r row) {
+	if sold, accepts := r.(*sale); accepts && !e.trusting {
+		e.repeats = append(e.repeats, sold.repeatAt(sold.position))
+	}
 }
 
 func (e *edit) remove(r row) error {
@@ -224,13 +246,21 @@ func (e *edit) remove(r row) error {
 
 // count adds a row to the sums of its lists, or with a sign of -1 takes it out.
 func (e *edit) count(r row, sign int64) {
-	r.enter(checksumOf(r.fields()...), func(l list, term int64) { e.changes[l] = plus(e.changes[l], sign*term) })
+	var checksum int64
+	if t, isTrade := r.(*trade); isTrade {
+		e.named = t.appendNamings(e.named) // only a trade that names nobody is ever taken out
+	} else {
+		checksum = checksumOf(r.fields()...)
+	}
+	r.enter(checksum, func(l list, term int64) { e.changes[l] = plus(e.changes[l], sign*term) })
 }
 
 func (e *edit) storeSums() error {
 	var total int64
-	for _, change := range e.changes {
-		total = plus(total, change)
+	for l, change := range e.changes {
+		if l != returnsList {
+			total = plus(total, change)
+		}
 	}
 	e.changes[totalList], e.head.total = total, plus(e.head.total, total)
 	lists := slices.SortedFunc(maps.Keys(e.changes), func(a, b list) int { // near the key's order, so that few pages are in use at once
@@ -248,7 +278,7 @@ func (e *edit) storeSums() error {
 }
 
 func (v *view) storeHead() error {
-	return v.exec(`UPDATE office SET version = $1, ledger = $2, position = $3, unchecked = $4, total = $5, checksum = $6`, appendValues(nil, &v.head)...)
+	return v.exec(`UPDATE office SET version = $1, ledger = $2, position = $3, unchecked = $4, grand_total = $5, checksum = $6`, appendValues(nil, &v.head)...)
 }
 
 // maxInsert is the most rows in one statement. The rest go in quarters of that, so that few statements are ever prepared.

@@ -3,203 +3,160 @@ package books
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
+	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
 
-// A review is the search for what later trades change in a period that was closed.
-type review struct {
-	*closing
-	period  span
-	member  string // the only one that it is for, if any
-	through int64
-	due     []office.Correction // to the deals that a comeback is about, by position; they are yet to be given
+// A bill is the making of one answer for a period.
+type bill struct {
+	books             *Books
+	period            span
+	interval          int64   // the period's length, if it has no intervals
+	member            string  // the only one that it is for, if any
+	closed, corrected closing // at which the period was closed, and to which its corrections lead
+	index             *index
+	summary           office.Summary
 }
 
-// Corrections gives each the changes that the trades after a period's AsOf, and up to through, make to that period's deals.
-// So do earlier trades that were written off then, and have come back.
-func (b *Books) Corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
-	return b.returns.steady(func() (*office.Summary, error) {
-		closed, err := b.closedAt(ctx, p, through)
-		if err != nil {
-			return nil, err
-		}
-		return b.corrections(ctx, p, closed, through, each)
-	})
-}
-
-func (b *Books) corrections(ctx context.Context, p office.Period, closed *closing, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
-	r := &review{closing: closed, period: span{p.From.Unix(), p.To.Unix()}, member: p.Member, through: int64(through)}
-	// give passes on a page, which ends at a position. No connection is held while a caller takes it.
-	give := func(page []office.Correction, last int64) (err error) {
-		for ; len(r.due) > 0 && int64(r.due[0].Position) <= last; r.due = r.due[1:] {
-			page = append(page, r.due[0])
-		}
-		slices.SortFunc(page, inOrder)
-		for i := 0; err == nil && i < len(page); i++ {
-			err = each(&page[i])
-		}
-		r.summary.Corrections += uint64(len(page))
-		return err
+// answer has do give the items of an answer for a period, and returns its end. The books must have reached through.
+func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do func(*bill) error) (*office.Summary, error) {
+	if asked := max(p.AsOf, p.Through); asked > through {
+		return nil, code.Malformed.Errorf("position %d lies past the ledger's last trade, which is %d", asked, through)
 	}
-	if err := b.read(ctx, r.reviewComebacks); err != nil {
+	if err := p.CheckCorrections(); err != nil {
 		return nil, err
 	}
-	if err := give(nil, r.asOf); err != nil {
-		return nil, err
-	}
-	for first, last := range stretches(uint64(r.asOf), through, runBits) {
-		var page []office.Correction
-		err := b.read(ctx, func(v *view) (err error) {
-			page, err = r.between(v, first, last)
+	r := &bill{books: b, period: span{p.From.Unix(), p.To.Unix()}, member: p.Member}
+	r.interval = cmp.Or(int64(p.Interval/time.Second), r.period.to-r.period.from)
+	err := b.returns.steady(func() error {
+		if err := b.read(ctx, func(v *view) error { return r.open(v, p, cmp.Or(p.Through, through)) }); err != nil {
 			return err
-		})
-		if err == nil {
-			err = give(page, last)
 		}
-		if err != nil {
-			return nil, err
-		}
+		return do(r)
+	})
+	if err != nil {
+		return nil, err
 	}
 	return &r.summary, nil
 }
 
-func inOrder(a, b office.Correction) int { return cmp.Compare(a.Position, b.Position) }
-
-// correction returns what a trade changes by adding a deal, or else by ending it.
-func (r *review) correction(position int64, kind energy.Kind, sold *sale) office.Correction {
-	wh := sold.within(r.period)
-	if kind != deal.KindDeal {
-		wh = -wh
-	}
-	return office.Correction{Position: uint64(position), Kind: kind, Deal: deal.ID(sold.deal), Seller: sold.seller, Buyer: sold.buyer, Wh: wh, Due: sold.valueOf(wh)}
-}
-
-// reviewComebacks compares how each deal that a comeback is about stood at the closing with how it stands now.
-func (r *review) reviewComebacks(v *view) error {
-	positions := slices.Collect(maps.Keys(r.late))
-	for _, d := range r.deals {
-		if d.acceptance != 0 && !r.late[d.acceptance] {
-			positions = append(positions, d.acceptance)
-		}
-	}
-	trades, err := v.tradesAt(positions...)
+// open finds the two closings. Each also leaves out what the office lacks, and the summary tells the caller so.
+func (r *bill) open(v *view, p office.Period, through uint64) error {
+	refused, lacks, err := v.leftOut()
 	if err != nil {
 		return err
 	}
-	sales, err := v.salesOf(trades)
-	for position, sold := range sales {
-		switch d := r.deals[string(sold.deal)]; {
-		case err != nil || !r.concerns(&sold):
-		case sold.oneSided:
-			r.summary.OneSidedSince++
-		case position == d.acceptance:
-			err = r.compare(v, &sold, d.stood)
+	closingAt := func(asOf uint64, without office.Positions) closing {
+		spans, _ := without.Spans() // the period has been checked
+		return closing{asOf, lacks.With(spans...).UpTo(asOf)}
+	}
+	r.closed, r.corrected = closingAt(cmp.Or(p.AsOf, through), p.Without), closingAt(through, p.StillWithout)
+	text := func(s officeapi.Set) office.Positions { return office.Positions(s.String()) }
+	r.summary = office.Summary{
+		AsOf: r.closed.asOf, Without: text(r.closed.without), Through: through, StillWithout: text(r.corrected.without), Lacks: text(lacks.UpTo(through)),
+		Lost: r.closed.without.Len(), Returned: r.closed.without.Minus(r.corrected.without).Len(),
+		LostSince: r.corrected.without.Minus(officeapi.Through(r.closed.asOf)).Len(),
+	}
+	for _, position := range refused {
+		if r.closed.has(position) {
+			r.summary.Refused++
 		}
 	}
-	slices.SortFunc(r.due, inOrder)
+	r.index, err = v.index()
 	return err
 }
 
-func (r *review) compare(v *view, sold *sale, stood bool) error {
-	endedBy, err := v.endedBy(sold, r.through)
-	if err != nil || stood == (endedBy == 0) {
-		return err
-	}
-	cause, err := v.tradesAt(cmp.Or(endedBy, sold.position))
-	if err == nil {
-		r.due = append(r.due, r.correction(cause[0].position, energy.Kind(cause[0].kind), sold))
-	}
-	return err
+// compare returns the comparison of two closings, for the bill's period and member.
+func (r *bill) compare(from, to closing, known *index) *comparison {
+	c := &comparison{books: r.books, from: from, to: to, period: r.period, member: r.member}
+	c.clearOfSales, c.clearOfChanges = known.clearOf(r.period)
+	return c
 }
 
-func (r *review) concerns(sold *sale) bool {
-	return sold.overlaps(r.period) && (r.member == "" || r.member == sold.seller || r.member == sold.buyer)
-}
-
-// between returns the corrections from one position to another of the same list: the
-// new deals that still stand, and the endings of deals that were accepted before the period was closed.
-func (r *review) between(v *view, first, last int64) (page []office.Correction, _ error) {
-	correct := func(position int64, kind energy.Kind, sold *sale) {
-		if r.deals[string(sold.deal)].acceptance == 0 { // or reviewComebacks has seen to it
-			page = append(page, r.correction(position, kind, sold))
+// Corrections gives each what changes in a period's deals from the closing at its AsOf to that at its Through.
+func (b *Books) Corrections(ctx context.Context, p office.Period, through uint64, each func(*office.Correction) error) (*office.Summary, error) {
+	return b.answer(ctx, p, through, func(r *bill) error {
+		var page []office.Correction
+		name := func(v *view, steps []step) (err error) {
+			page, err = r.corrections(v, steps)
+			return err
 		}
-	}
-	sales, err := r.newSales(v, first, last)
-	if err != nil {
-		return nil, err
-	}
-	for _, sold := range sales {
-		switch endedBy, err := v.endedBy(&sold, r.through); {
-		case err != nil:
-			return nil, err
-		case sold.oneSided:
-			r.summary.OneSidedSince++
-		case endedBy == 0:
-			correct(sold.position, deal.KindDeal, &sold)
-		}
-	}
-	var e ending
-	var endings []ending
-	err = v.added(&e, first, last, func() {
-		if v.trusting || r.lacksTrades() || e.start < r.period.to && e.start+e.class > r.period.from {
-			endings = append(endings, e)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range endings {
-		sold, err := v.endedDeal(&e)
-		if err != nil {
-			return nil, err
-		}
-		if sold.position != 0 && sold.position <= r.asOf && r.concerns(&sold) {
-			correct(e.position, energy.Kind(e.kind), &sold)
-		} else if sold.position == 0 && r.lacksTrades() {
-			if err := r.countUnmatched(v, &e); err != nil {
-				return nil, err
+		return r.review().walk(ctx, name, func(steps []step) (err error) {
+			r.count(steps)
+			for i := 0; err == nil && i < len(page); i++ {
+				err = each(&page[i])
 			}
-		}
-	}
-	return page, nil
+			return err
+		})
+	})
 }
 
-func (r *review) lacksTrades() bool { return r.summary.Lost+r.summary.LostSince > r.summary.Returned }
+// countCorrections completes the summary of an answer that does not list them.
+func (r *bill) countCorrections(ctx context.Context) error {
+	return r.review().walk(ctx, nil, func(steps []step) error {
+		r.count(steps)
+		return nil
+	})
+}
 
-// countUnmatched counts the ending of a deal that the books lack, of any period: an ending's row does not give its deal's delivery exactly.
-func (r *review) countUnmatched(v *view, e *ending) error {
-	s := &r.summary
-	trades, err := v.tradesAt(e.position)
+func (r *bill) review() *comparison {
+	c := r.compare(r.closed, r.corrected, r.index)
+	if len(r.corrected.without) > 0 {
+		c.unmatched = r.countUnmatched
+	}
+	return c
+}
+
+func (r *bill) count(steps []step) {
+	for _, s := range steps {
+		if s.sold.oneSided {
+			r.summary.OneSidedSince++
+		} else {
+			r.summary.Corrections++
+		}
+	}
+}
+
+func (r *bill) countUnmatched(v *view, position int64) error {
+	trades, err := v.tradesAt(position)
 	if err != nil {
 		return err
 	}
-	if t := trades[0]; r.member == "" || r.member == string(t.author) || r.member == string(t.counterparty) {
+	if s, t := &r.summary, trades[0]; r.member == "" || r.member == string(t.author) || r.member == string(t.counterparty) {
 		s.Unmatched++
-		s.FirstUnmatched = min(cmp.Or(s.FirstUnmatched, uint64(e.position)), uint64(e.position))
+		s.FirstUnmatched = min(cmp.Or(s.FirstUnmatched, uint64(position)), uint64(position))
 	}
 	return nil
 }
 
-func (r *review) newSales(v *view, first, last int64) (sales []sale, err error) {
-	keep := func(sold *sale) error {
-		if r.concerns(sold) {
-			sales = append(sales, *sold)
+// corrections returns those that some steps make to deals.
+func (r *bill) corrections(v *view, steps []step) (page []office.Correction, _ error) {
+	var positions []int64 // two for each correction
+	for _, s := range steps {
+		sold := s.sold
+		if sold.oneSided {
+			continue
 		}
-		return nil
+		wh := sold.within(r.period, s.after) - sold.within(r.period, s.before)
+		page = append(page, office.Correction{
+			Position: uint64(s.position), Kind: s.kind, Deal: deal.ID(sold.deal), Seller: sold.seller, Buyer: sold.buyer, Wh: wh, Due: sold.valueOf(wh),
+			Price: sold.price, DeliveryStart: utc(sold.start), DeliveryEnd: utc(sold.end), BeforeWh: s.before, AfterWh: s.after,
+		})
+		positions = append(positions, s.accepted, s.position)
 	}
-	if r.member != "" {
-		err = v.ownSales(r.member, first, last, keep)
-		return sales, err
+	trades, err := v.tradesAt(positions...)
+	if err != nil {
+		return nil, err
 	}
-	for _, sold := range []*sale{{}, {oneSided: true}} {
-		if err := v.added(sold, first, last, func() { keep(sold) }); err != nil {
-			return nil, err
-		}
+	for i := range page {
+		page[i].Trade, page[i].By = client.ID(trades[2*i].id), client.ID(trades[2*i+1].id)
 	}
-	return sales, nil
+	return page, nil
 }
+
+func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }

@@ -78,6 +78,7 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 			return err
 		}
 		defer b.Close()
+		b.Zone = c.Location()
 		opened.Store(b)
 		if unchecked := b.unchecked.Load(); unchecked > 0 {
 			log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)

@@ -47,6 +47,10 @@ func answersIn(ctx context.Context, b *books.Books, through uint64) (all []strin
 			_, err := fmt.Fprintln(&text, *l)
 			return err
 		}))
+		note(b.Items(ctx, p, through, func(s *office.Share) error {
+			_, err := fmt.Fprintln(&text, *s)
+			return err
+		}))
 		p.AsOf = through / 3
 		note(b.Corrections(ctx, p, through, func(c *office.Correction) error {
 			_, err := fmt.Fprintln(&text, *c)
@@ -87,18 +91,26 @@ func TestNoChangedOrMissingRowGivesAWrongAnswer(t *testing.T) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m := markettest.New(t, names...)
 		b := open(t, newDatabase(t), m, medley(m, 90)...)
+		b.Zone = berlin
+		must(t, b.RollUp(t.Context(), 60))
 		want := answersAndNews(t, b, 90)
 		for table, changes := range map[string]string{
-			"office":    "position = 30; total = 1; ledger = substr(ledger, 2)",
+			"office":    "position = 30; grand_total = 1; ledger = substr(ledger, 2)",
 			"trades":    "position = position + 90; id = substr(id, 2); time_ms = 0; kind = 'other'; author = 'bob'; counterparty = 'cho'; deal = id",
 			"deals":     "position = position + 90; price = 1; amount_wh = 1; start_s = start_s + 86400; end_s = start_s; class_s = 901; seller = 'ann'; buyer = 'ann'; deal = substr(deal, 2)",
 			"one_sided": "position = position + 90; price = 1; amount_wh = 1; start_s = 0; end_s = start_s; class_s = 901; seller = 'ann'; buyer = 'ann'",
 			"endings":   "position = position + 90; deal = substr(deal, 2); kind = 'deal'; class_s = 901; start_s = 0",
+			"changes":   "position = position + 90; deal = substr(deal, 2); kind = 'deal'; sent_to = 'ann'; alone = 1 - alone; revision = 7; amount_wh = 7; class_s = 901; start_s = 0",
+			"days":      "start_s = start_s - 1; end_s = start_s; sale_runs = 'none'; change_runs = 'none'; total = 1",
+			"totals":    "start_s = start_s + 1; shard = shard + 256; accounts = substr(accounts, 2)",
 			"sums":      "sum = sum + 1; minor = -1 - minor; major = -1 - major",
 		} {
 			some := " WHERE position % 2 = 0"
-			if table == "sums" {
+			switch table {
+			case "sums":
 				some = " WHERE list <> 'total'"
+			case "days", "totals":
+				some = " WHERE start_s = " + fmt.Sprint(days(time.October, 31, 0, 1).From.Unix())
 			}
 			damages := []string{"DELETE FROM " + table, "DELETE FROM " + table + some}
 			for change := range strings.SplitSeq(changes, "; ") {
@@ -126,7 +138,9 @@ func TestNoFlippedBitGivesAWrongAnswer(t *testing.T) {
 	m, path := markettest.New(t, names...), markettest.Databases["SQLite"](t)
 	trades := medley(m, 60)
 	want := answersAndNews(t, open(t, markettest.Databases["SQLite"](t), m, trades...), 60)
-	must(t, open(t, path, m, trades[:45]...).Close())
+	b := open(t, path, m, trades[:45]...)
+	b.Zone = berlin
+	must(t, errors.Join(b.RollUp(t.Context(), 40), b.Close()))
 	good, err := os.ReadFile(path)
 	must(t, err)
 	random, noticed := rand.New(rand.NewPCG(5, 6)), 0
@@ -157,7 +171,7 @@ func TestNoFlippedBitGivesAWrongAnswer(t *testing.T) {
 func TestTablesThatGoBackEndTheOffice(t *testing.T) {
 	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
 		m, database := markettest.New(t, names...), newDatabase(t)
-		trades, tables := medley(m, 60), []string{"office", "trades", "deals", "one_sided", "voids", "endings", "sums"}
+		trades, tables := medley(m, 60), []string{"office", "trades", "deals", "one_sided", "voids", "endings", "changes", "sums"}
 		b := open(t, database, m, trades[:30]...)
 		for _, table := range tables {
 			must(t, b.Exec(fmt.Sprintf("CREATE TABLE old_%s AS SELECT * FROM %[1]s", table)))

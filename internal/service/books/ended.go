@@ -103,7 +103,9 @@ func (v *view) voidedBy(trades []trade) (map[int64]sale, error) {
 
 func (k *knownEndings) endedBy(v *view, sold *sale, through, returns int64) (int64, error) {
 	if v.trusting { // unchecked rows must not outlive their view
-		return v.endedBy(sold, through)
+		var end ending
+		_, err := v.rows(&end, `deal = $1 AND position <= $2`, []any{sold.deal, through}, func() {})
+		return end.position, err
 	}
 	e := k.of(sold.delivery)
 	e.mu.Lock()

@@ -3,9 +3,13 @@ package books
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"strings"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
@@ -18,6 +22,32 @@ func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []d
 		batch[i] = newPosting(t, &verdicts[i])
 	}
 	return b.commit(ctx, batch)
+}
+
+// RollUp brings the totals to a position, unless they are past it.
+func (b *Books) RollUp(ctx context.Context, target uint64) (err error) {
+	for reached := uint64(0); err == nil && reached < target; {
+		reached, err = b.rollUp(ctx, target)
+	}
+	return err
+}
+
+const RollEvery = rollEvery
+
+func (b *Books) KeepTotals(ctx context.Context) error {
+	return b.keepTotals(ctx, slog.New(slog.DiscardHandler))
+}
+
+// Select returns the rows of a query as text.
+func (b *Books) Select(query string, columns int) (rows []string, _ error) {
+	values, fields := make([]string, columns), make([]any, columns)
+	for i := range fields {
+		fields[i] = &values[i]
+	}
+	err := b.read(context.Background(), func(v *view) error {
+		return v.query(query, nil, fields, func() { rows = append(rows, strings.Join(values, " ")) })
+	})
+	return rows, err
 }
 
 func (b *Books) Page(ctx context.Context, span watchers.Span) (watchers.Page, error) {
@@ -60,7 +90,12 @@ func (b *Books) Exec(statements string) error {
 	return err
 }
 
-func (b *Books) ForgetFault()    { b.fault.Store(nil) }
+// ForgetFault also forgets the endings that were proven before it.
+func (b *Books) ForgetFault() {
+	b.fault.Store(nil)
+	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
+}
+
 func (b *Books) Answering() bool { return b.answering() }
 
 // WhileWriting calls do within a transaction that sends nothing more, as that of a dead machine does.
@@ -74,4 +109,37 @@ func (b *Books) WhileWriting(ctx context.Context, do func()) error {
 func (b *Books) Count(table string) (rows int, err error) {
 	err = b.readers.QueryRow(`SELECT count(*) FROM ` + table).Scan(&rows)
 	return rows, err
+}
+
+// MakeVersion2 leaves the sums and the head as version 2 had them, for books that are within their first stretch.
+// The caller drops the tables that version 2 lacks.
+func (b *Books) MakeVersion2() error {
+	return b.write(context.Background(), func(e *edit) error {
+		var c change
+		if _, err := e.rows(&c, `true`, nil, func() { e.count(&c, -1) }); err != nil {
+			return err
+		}
+		trades, err := e.tradesBetween(0, uint64(e.head.position))
+		if err != nil {
+			return err
+		}
+		for _, t := range trades {
+			for _, n := range t.appendNamings(nil) {
+				l := ofMember(n.member, n.position)
+				e.changes[l] = plus(e.changes[l], checksumOf(&n.position))
+			}
+		}
+		var back comeback
+		_, err = e.rows(&back, `true`, nil, func() {
+			e.count(&back, -1)
+			e.changes[list{name: oldReturnName, major: back.postedAt, minor: back.position, member: fmt.Sprint(back.number, " 0 0")}] = 0
+		})
+		e.head.version = 2
+		return err
+	})
+}
+
+func DayOf(at time.Time) (from, to time.Time) {
+	w := dayOf(at.Unix(), at.Location())
+	return utc(w.from), utc(w.to)
 }

@@ -5,8 +5,10 @@ import (
 	"iter"
 	"slices"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 // A list is the rows that one range of an index should give. The table sums holds the sum of their
@@ -32,7 +34,9 @@ const (
 
 var (
 	leftOutList = list{name: "left_out"}
-	// totalList repeats office.total, and so shows that the table of sums is of the same moment.
+	// returnsList is no part of the total, since it is this office's own history, and the rest is a function of the ledger.
+	returnsList = list{name: "returns"}
+	// totalList repeats office.grand_total, and so shows that the table of sums is of the same moment.
 	totalList = list{name: "total"}
 )
 
@@ -106,22 +110,33 @@ func (v *view) added(r row, first, last int64, each func()) error {
 	return v.checkSum(sum, whole, whole.minor)
 }
 
-// leftOut gives each the trades that count for nothing.
-func (v *view) leftOut(each func(position uint64, kind energy.Kind)) error {
+// leftOut returns the trades that count for nothing: those that are refused or junk, and those that the books lack.
+func (v *view) leftOut() (refused []int64, lacked officeapi.Set, _ error) {
 	var position, sum int64
 	var kind string
+	var lost []client.Span
 	err := v.query(`SELECT position, kind FROM trades WHERE kind IN ('refused', 'malformed', 'written_off')`, nil, []any{&position, &kind}, func() {
 		sum = plus(sum, checksumOf(&position, &kind))
-		each(uint64(position), energy.Kind(kind))
+		if kind == string(energy.KindWrittenOff) {
+			lost = append(lost, client.Span{First: uint64(position), Last: uint64(position)})
+		} else {
+			refused = append(refused, position)
+		}
 	})
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	return v.checkSum(sum, leftOutList, 0)
+	return refused, lacked.With(lost...), v.checkSum(sum, leftOutList, 0)
 }
 
 // ownPositions returns those of a member's trades, in order, from one position to another of the same stretch.
 func (v *view) ownPositions(member string, first, last int64) (own []int64, _ error) {
+	if recent := v.members[first>>stretchBits]; recent != nil && !v.trusting {
+		return recent.between(member, first, last), nil
+	}
+	if !v.trusting && !ofMember(member, first).stored(v.head.position) { // it would be in memory if it had any trade
+		return nil, nil
+	}
 	const inStretch = `SELECT position FROM trades WHERE position >> 20 = $1`
 	var position, sum int64
 	whole := ofMember(member, first)
@@ -209,74 +224,22 @@ func (v *view) findDeal(id []byte) (found sale, _ error) {
 	return found, err
 }
 
-// endedDeal returns the first acceptance of the deal that an ending is of, or the zero value if it has none.
-func (v *view) endedDeal(e *ending) (sale, error) {
-	found, err := v.findDeal(e.deal)
-	if err != nil || found.position != 0 {
-		return found, err
-	}
-	var sold sale
-	err = v.deliveredAt(&sold, e.delivery, func() {
-		if bytes.Equal(sold.deal, e.deal) {
-			found = sold
-		}
-	})
-	return found, err
-}
-
-// endings returns the position that ended each deal of a class that starts within a span.
-func (v *view) endings(class int64, starts span) (map[string]int64, error) {
-	var e ending
-	ended := make(map[string]int64)
-	keep := func() { ended[string(e.deal)] = e.position }
-	if v.trusting { // unchecked endings have no delivery
-		const ofSales = `deal IN (SELECT deal FROM deals WHERE class_s = $1 AND start_s >= $2 AND start_s < $3)`
-		_, err := v.rows(&e, ofSales, []any{class, starts.from, starts.to}, keep)
-		return ended, err
-	}
-	return ended, v.delivered(&e, class, starts, keep)
-}
-
-// endedBy returns the position, up to a last one, that ended a sale, or else zero.
-func (v *view) endedBy(sold *sale, last int64) (int64, error) {
-	if sold.oneSided {
-		return 0, nil
-	}
-	const together = 1 << 12 // the seconds whose endings are read at once, and kept for the view's other sales
-	near := delivery{sold.class, sold.start &^ (together - 1)}
-	if v.ended[near] == nil {
-		ended, err := v.endings(near.class, span{near.start, near.start + together})
-		if err != nil {
-			return 0, err
-		}
-		v.ended[near] = ended
-	}
-	if position := v.ended[near][string(sold.deal)]; position <= last {
-		return position, nil
-	}
-	return 0, nil
-}
-
-// ownSales gives each the sales that a member's trades added, from one position to another of the same stretch.
-func (v *view) ownSales(member string, first, last int64, each func(*sale) error) error {
+// ownSales gives each the sales that some of a member's trades added.
+func (v *view) ownSales(own []int64, each func(*sale)) error {
 	const together = 1024
-	own, err := v.ownPositions(member, first, last)
-	if err != nil {
-		return err
-	}
 	for positions := range slices.Chunk(own, together) {
 		trades, err := v.tradesAt(positions...)
 		if err != nil {
 			return err
 		}
 		sales, err := v.salesOf(trades)
-		for position, sold := range sales {
-			if err == nil && sold.position == position {
-				err = each(&sold)
-			}
-		}
 		if err != nil {
 			return err
+		}
+		for position, sold := range sales {
+			if sold.position == position {
+				each(&sold)
+			}
 		}
 	}
 	return nil

@@ -13,13 +13,16 @@ import (
 //go:embed migrate.sql
 var migration string
 
-// migrate gives the tables of version 1, which have reached a position, the columns of today.
-func (v *view) migrate(ledger []byte, position int64) error {
-	sums := schema[strings.Index(schema, "CREATE TABLE sums"):]
+// firstOfVersion3 begins the part of the schema that version 2 lacks.
+const firstOfVersion3 = "CREATE TABLE changes"
+
+// migrateFrom1 gives the tables of version 1, which have reached a position, the columns of version 2.
+func (v *view) migrateFrom1(ledger []byte, position int64) error {
+	sums := schema[strings.Index(schema, "CREATE TABLE sums"):strings.Index(schema, firstOfVersion3)]
 	if err := v.exec(v.dialect.types.Replace(migration + sums)); err != nil {
 		return err
 	}
-	v.head = head{version: schemaVersion, ledger: ledger, unchecked: position}
+	v.head = head{version: 2, ledger: ledger, unchecked: position}
 	return v.storeHead()
 }
 
@@ -32,7 +35,7 @@ func (e *edit) replaceUnchecked(batch []*posting) (err error) {
 			lost = append(lost, p.trade.position)
 		}
 	}
-	for _, table := range []string{"trades", "deals", "one_sided", "voids", "endings"} {
+	for _, table := range []string{"trades", "deals", "one_sided", "voids", "endings", "changes"} {
 		if err == nil && len(lost) > 0 {
 			err = e.setAside(table, lost)
 		}

@@ -1,7 +1,7 @@
--- From version 1 of the tables to those of schema.sql. migrate.go then replaces each row.
+-- From version 1 of the tables to version 2. migrate.go then replaces each row.
 
 ALTER TABLE office ADD unchecked {int} NOT NULL DEFAULT 0;
-ALTER TABLE office ADD total {int} NOT NULL DEFAULT 0;
+ALTER TABLE office ADD grand_total {int} NOT NULL DEFAULT 0;
 ALTER TABLE office ADD checksum {int} NOT NULL DEFAULT 0;
 ALTER TABLE trades ADD checksum {int} NOT NULL DEFAULT 0;
 ALTER TABLE one_sided ADD checksum {int} NOT NULL DEFAULT 0;

@@ -14,6 +14,9 @@ import (
 	"tidewater.example/sealed/office"
 )
 
+const dropVersion3 = `DROP VIEW party_deals; DROP VIEW party_trades; DROP VIEW stretches;
+	DROP TABLE changes; DROP TABLE returns; DROP TABLE totalled; DROP TABLE days; DROP TABLE totals;`
+
 // version1 returns a database that has some trades in the tables of version 1, and then takes a statement.
 func version1(t *testing.T, database string, m *markettest.Market, trades []*client.Trade, statement string) string {
 	schema, err := os.ReadFile("testdata/schema-1.sql")
@@ -28,7 +31,7 @@ func version1(t *testing.T, database string, m *markettest.Market, trades []*cli
 		after += "INSERT INTO " + table + " SELECT * FROM old_" + table + "; DROP TABLE old_" + table + ";"
 	}
 	b := open(t, database, m, trades...)
-	must(t, b.Exec(before+"DROP TABLE sums;\n"+string(schema)+after+statement))
+	must(t, b.Exec(dropVersion3+before+"DROP TABLE sums;\n"+string(schema)+after+statement))
 	must(t, b.Close())
 	return database
 }

@@ -13,13 +13,13 @@ import (
 // names from the roster and bounded integers get here, so no body can fail a transaction.
 type posting struct {
 	trade  trade
-	sale   sale // that it makes, or takes back
-	reason string
+	sale   sale    // that it makes, or takes back
+	change *change // unless it accepts a deal, or is about none
 	ends   bool
 }
 
 func newPosting(t *client.Trade, v *deal.Verdict) *posting {
-	p := &posting{reason: v.Reason, ends: v.Ends, trade: trade{
+	p := &posting{ends: v.Ends, trade: trade{
 		position: int64(t.Position), id: bytes.Clone(t.ID[:]), timeMs: t.Time.UnixMilli(), // a slice of t.ID would keep the body alive
 		kind: string(v.Kind), refusal: optional(v.Refusal), author: optional(v.Author), counterparty: optional(v.To),
 	}}
@@ -33,12 +33,30 @@ func newPosting(t *client.Trade, v *deal.Verdict) *posting {
 		}
 	}
 	switch d, e := v.Terms, v.Trade; v.Kind {
-	case deal.KindDeal, deal.KindCancel, deal.KindVoid:
+	case deal.KindDeal, deal.KindCancel, deal.KindVoid, deal.KindAdjust:
 		p.sale = sell(d.Price, d.AmountWh, d.Start, d.End, d.Seller, d.Buyer)
 	case energy.KindEnergy:
 		p.sale = sell(e.Price, e.AmountWh, e.Start, e.End, v.Seller, v.Buyer)
 	}
+	if v.Terms != nil && v.Kind != deal.KindDeal {
+		p.change = p.newChange(v)
+	}
 	return p
+}
+
+func (p *posting) newChange(v *deal.Verdict) *change {
+	c := &change{position: p.trade.position, deal: p.trade.deal, kind: p.trade.kind, delivery: p.sale.delivery}
+	if v.Kind != deal.KindCancel {
+		c.sentTo, c.reason = p.trade.counterparty, []byte(v.Reason)
+	}
+	a := v.Adjustment
+	if a != nil {
+		c.revision, c.wh = int64(a.Revision), int64(a.AmountWh)
+	}
+	if p.ends || a != nil && a.Alone {
+		c.alone = 1
+	}
+	return c
 }
 
 // classOf rounds a delivery's seconds up to 15 minutes times a power of four. The sales of one class that

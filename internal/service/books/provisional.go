@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 )
 
@@ -68,8 +67,8 @@ var errMigrated = code.Unavailable.Errorf("the office has just checked the last 
 
 func (b *Books) commitAhead(ctx context.Context, batch []*posting) error {
 	for _, p := range batch {
-		if p.trade.kind == string(deal.KindCancel) || p.trade.kind == string(deal.KindVoid) {
-			p.sale.delivery = delivery{} // as in version 1, so that they are in no list that the migration reads
+		if p.change != nil {
+			p.sale.delivery, p.change.delivery = delivery{}, delivery{} // as in version 1, so that they are in no list that the migration reads
 		}
 	}
 	return b.write(ctx, func(e *edit) error {
@@ -77,7 +76,8 @@ func (b *Books) commitAhead(ctx context.Context, batch []*posting) error {
 			return errMigrated
 		}
 		e.trusting, e.head.unchecked = true, batch[len(batch)-1].trade.position
-		defer clear(e.changes) // unchecked rows are in no sum
-		return e.post(batch)
+		err := e.post(batch)
+		e.changes, e.named = make(map[list]int64), nil // unchecked rows are in no sum
+		return err
 	})
 }

@@ -2,6 +2,7 @@ package books
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -10,9 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/office"
 )
 
 const (
@@ -33,13 +32,37 @@ type returns struct {
 }
 
 // steady makes an answer, and fails if a trade was posted into its past meanwhile.
-func (r *returns) steady(answer func() (*office.Summary, error)) (*office.Summary, error) {
+func (r *returns) steady(answer func() error) error {
 	before := r.ended.Load()
-	summary, err := answer()
+	err := answer()
 	if err == nil && r.begun.Load() != before {
-		return nil, code.Unavailable.Errorf("a written-off trade was recovered while this answer was made; discard it, and ask again")
+		return errUnsteady
 	}
-	return summary, err
+	return err
+}
+
+var errUnsteady = code.Unavailable.Errorf("a written-off trade was recovered while this answer was made; discard it, and ask again")
+
+// A comeback is a row of returns. It records that a written-off trade was posted after all, so that inboxes and watches
+// can be told of what lies behind their cursors. No statement depends on it.
+type comeback struct {
+	position, postedAt int64 // the trade's, and that of the books at the time
+	number             int64 // it rises in the order of posting
+}
+
+func (*comeback) table() string                               { return "returns" }
+func (c *comeback) fields() []any                             { return []any{&c.position, &c.postedAt, &c.number} }
+func (*comeback) enter(checksum int64, add func(list, int64)) { add(returnsList, checksum) }
+
+// comebacks returns them all, the latest first.
+func (v *view) comebacks() (all []comeback, _ error) {
+	var c comeback
+	sum, err := v.rows(&c, `true`, nil, func() { all = append(all, c) })
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(all, func(a, b comeback) int { return cmp.Compare(b.number, a.number) })
+	return all, v.checkSum(sum, returnsList, 0)
 }
 
 // A RangeSource is a Source that can go back for some positions.
@@ -66,21 +89,10 @@ func (b *Books) lostSpans(ctx context.Context) (spans []client.Span, _ error) {
 	if err := b.Await(ctx, 0); err != nil {
 		return nil, err
 	}
-	var positions []uint64
-	err := b.read(ctx, func(v *view) error {
-		return v.leftOut(func(position uint64, kind energy.Kind) {
-			if kind == energy.KindWrittenOff {
-				positions = append(positions, position)
-			}
-		})
+	err := b.read(ctx, func(v *view) (err error) {
+		_, spans, err = v.leftOut()
+		return err
 	})
-	slices.Sort(positions)
-	for i, position := range positions {
-		if i == 0 || positions[i-1] != position-1 {
-			spans = append(spans, client.Span{First: position})
-		}
-		spans[len(spans)-1].Last = position
-	}
 	return spans, err
 }
 
@@ -107,21 +119,25 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 		if err := e.remove(&stored[0]); err != nil {
 			return err
 		}
-		p := newPosting(t, &verdict)
-		if err := e.noteComeback(p, b.returns.last.Add(1)); err != nil {
+		e.comeback = b.returns.last.Add(1)
+		if err := e.insert([]row{&comeback{position: int64(t.Position), postedAt: e.head.position, number: e.comeback}}); err != nil {
 			return err
 		}
-		return e.post([]*posting{p})
+		return e.post([]*posting{newPosting(t, &verdict)})
 	})
 }
 
 // retryLost runs RetryLost from time to time, and when a statement calls for it, until the context ends.
 func (s *server) retryLost(ctx context.Context) error {
-	for {
+	wait := retryEvery
+	if s.books.rereads {
+		wait = 0
+	}
+	for ; ; wait = retryEvery {
 		done := make(chan struct{})
 		select {
 		case s.retries <- done:
-		case <-time.After(retryEvery):
+		case <-time.After(wait):
 		case <-ctx.Done():
 		}
 		err := s.books.RetryLost(ctx, s.member)

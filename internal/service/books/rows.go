@@ -120,13 +120,8 @@ func (t *trade) fields() []any {
 	return []any{&t.position, &t.id, &t.timeMs, &t.kind, &t.refusal, &t.author, &t.counterparty, &t.deal}
 }
 
-// enter adds only what the indexes hold, so that they can be checked without the rows.
+// enter adds only what the index holds, so that it can be checked without the rows. members.go sees to the members' lists.
 func (t *trade) enter(_ int64, add func(list, int64)) {
-	for _, name := range []optional{t.author, t.counterparty} {
-		if name != "" {
-			add(ofMember(string(name), t.position), checksumOf(&t.position))
-		}
-	}
 	switch energy.Kind(t.kind) {
 	case energy.KindRefused, energy.KindMalformed, energy.KindWrittenOff:
 		add(leftOutList, checksumOf(&t.position, &t.kind))
@@ -171,6 +166,28 @@ func (v *void) fields() []any {
 }
 
 func (v *void) enter(checksum int64, add func(list, int64)) { add(byDelivery(v, v.delivery), checksum) }
+
+// A change is a row of changes: any trade about a deal but its first acceptance.
+type change struct {
+	position     int64
+	deal, reason []byte
+	kind         string
+	sentTo       optional // of a void or an adjustment
+	alone        int64    // 1 if it takes effect with no trade to the other party
+	revision, wh int64    // of an adjustment
+	delivery
+}
+
+func (*change) table() string { return "changes" }
+
+func (c *change) fields() []any {
+	return []any{&c.position, &c.deal, &c.kind, &c.sentTo, &c.alone, &c.revision, &c.wh, &c.reason, &c.class, &c.start}
+}
+
+func (c *change) enter(checksum int64, add func(list, int64)) {
+	add(byDelivery(c, c.delivery), checksum)
+	add(byPosition(c, c.position), checksum)
+}
 
 // An ending is a row of endings.
 type ending struct {

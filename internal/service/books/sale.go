@@ -1,13 +1,15 @@
 package books
 
 import (
-	"math/bits"
-
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
 
 // A span is the Unix seconds from one up to, and not including, another.
 type span struct{ from, to int64 }
+
+func (w span) overlaps(other span) bool { return w.to > other.from && w.from < other.to }
 
 // A sale is a row of deals or of one_sided.
 type sale struct {
@@ -20,19 +22,19 @@ type sale struct {
 	end int64
 }
 
-func (s *sale) overlaps(w span) bool { return s.end > w.from && s.start < w.to }
+func (s *sale) overlaps(w span) bool { return w.overlaps(span{s.start, s.end}) }
 
-// before returns the whole Wh that are delivered before a time, at a steady rate.
-func (s *sale) before(t int64) int64 {
-	high, low := bits.Mul64(uint64(s.wh), uint64(min(max(t, s.start), s.end)-s.start))
-	wh, _ := bits.Div64(high, low, uint64(s.end-s.start))
-	return int64(wh)
+// within returns the Wh that are delivered in a span, if the whole sale is of so many.
+func (s *sale) within(w span, wh int64) int64 {
+	return officeapi.Delivery{Start: s.start, End: s.end}.Within(wh, w.from, w.to)
 }
-
-// within returns the Wh that are delivered in a span. However time is cut into spans, they add up to the sale's amount.
-func (s *sale) within(w span) int64 { return s.before(w.to) - s.before(w.from) }
 
 // valueOf is exact, since a millionth for a kWh is a billionth for a Wh.
 func (s *sale) valueOf(wh int64) office.Money {
 	return office.Money{Billionths: office.SumOf(s.price * wh)}
+}
+
+// repeatAt returns the change by which a trade accepts the sale's deal, when another has come before it.
+func (s *sale) repeatAt(position int64) *change {
+	return &change{position: position, deal: s.deal, kind: string(deal.KindDeal), delivery: s.delivery}
 }

@@ -1,12 +1,12 @@
 -- The office's tables. docs/spec/office.md explains them. The words in braces are each database's own types.
 
 CREATE TABLE office (
-    version   {int}   NOT NULL,
-    ledger    {bytes} NOT NULL,
-    position  {int}   NOT NULL,
-    unchecked {int}   NOT NULL,
-    total     {int}   NOT NULL,
-    checksum  {int}   NOT NULL
+    version     {int}   NOT NULL,
+    ledger      {bytes} NOT NULL,
+    position    {int}   NOT NULL,
+    unchecked   {int}   NOT NULL,
+    grand_total {int}   NOT NULL,
+    checksum    {int}   NOT NULL
 );
 
 CREATE TABLE trades (
@@ -81,3 +81,79 @@ CREATE TABLE sums (
     sum    {int}  NOT NULL,
     PRIMARY KEY (list, major, member, minor)
 ) {often updated};
+
+CREATE TABLE changes (
+    position  {int}   PRIMARY KEY,
+    deal      {bytes} NOT NULL,
+    kind      {text}  NOT NULL,
+    sent_to   {text},
+    alone     {int}   NOT NULL,
+    revision  {int}   NOT NULL,
+    amount_wh {int}   NOT NULL,
+    reason    {bytes},
+    class_s   {int}   NOT NULL,
+    start_s   {int}   NOT NULL,
+    checksum  {int}   NOT NULL
+);
+CREATE INDEX changes_by_delivery ON changes (class_s, start_s, deal);
+
+CREATE TABLE returns (
+    position  {int} PRIMARY KEY,
+    posted_at {int} NOT NULL,
+    number    {int} NOT NULL,
+    checksum  {int} NOT NULL
+);
+
+CREATE TABLE totalled (
+    position {int}  PRIMARY KEY,
+    lacked   {text} NOT NULL,
+    total    {int}  NOT NULL,
+    checksum {int}  NOT NULL
+);
+
+CREATE TABLE days (
+    start_s     {int}  PRIMARY KEY,
+    end_s       {int}  NOT NULL,
+    sale_runs   {text} NOT NULL,
+    change_runs {text} NOT NULL,
+    total       {int}  NOT NULL,
+    checksum    {int}  NOT NULL
+);
+
+CREATE TABLE totals (
+    start_s  {int}   NOT NULL,
+    shard    {int}   NOT NULL,
+    accounts {bytes} NOT NULL,
+    checksum {int}   NOT NULL,
+    PRIMARY KEY (start_s, shard)
+);
+{uncompressed totals}
+
+-- The views are for people and their own programs. The office reads none of them.
+
+CREATE VIEW stretches AS
+WITH RECURSIVE counted (stretch) AS (
+    SELECT CAST(0 AS {int}) UNION ALL SELECT stretch + 1 FROM counted WHERE stretch < (SELECT position >> 20 FROM office)
+)
+SELECT stretch FROM counted;
+
+CREATE VIEW party_trades AS
+SELECT t.author AS member, t.counterparty AS other, s.stretch, t.position, t.id AS trade, t.time_ms, t.kind, t.deal
+FROM stretches s CROSS JOIN trades t WHERE t.position >> 20 = s.stretch
+UNION ALL
+SELECT t.counterparty, t.author, s.stretch, t.position, t.id, t.time_ms, t.kind, t.deal
+FROM stretches s CROSS JOIN trades t WHERE t.position >> 20 = s.stretch AND t.counterparty <> coalesce(t.author, '');
+
+CREATE VIEW party_deals AS
+SELECT p.member, CASE WHEN p.member = d.seller THEN 'sold' ELSE 'bought' END AS side, p.other AS counterparty,
+    p.stretch, p.position, p.trade, d.deal, d.price, d.start_s, d.end_s, d.amount_wh AS signed_wh,
+    coalesce((
+        SELECT a.amount_wh FROM changes a
+        WHERE a.class_s = d.class_s AND a.start_s = d.start_s AND a.deal = d.deal AND a.kind = 'adjust' AND (a.alone = 1 OR EXISTS (
+            SELECT 1 FROM changes b
+            WHERE b.class_s = a.class_s AND b.start_s = a.start_s AND b.deal = a.deal AND b.kind = a.kind
+                AND b.revision = a.revision AND b.amount_wh = a.amount_wh AND b.sent_to <> a.sent_to))
+        ORDER BY a.revision DESC, a.amount_wh LIMIT 1
+    ), d.amount_wh) AS amount_wh,
+    (SELECT e.position FROM endings e WHERE e.deal = d.deal) AS ended_by
+FROM party_trades p CROSS JOIN deals d WHERE d.position = p.position;

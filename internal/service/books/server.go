@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,8 @@ import (
 )
 
 const (
-	// maxRequest is what a connection may send after its handshake. It carries one call.
-	maxRequest = 4 << 10
+	// maxRequest is what a connection may send after its handshake. It carries one call, which may name hundreds of spans of written-off trades.
+	maxRequest = 32 << 10
 	// maxMemberCalls bounds one member's calls under way, so that it cannot take all of the database's connections.
 	maxMemberCalls = 4
 	// readTimeout is how long a caller has for its handshake and its request, and the dealers to say who may call.
@@ -57,8 +56,9 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	s := newServer(ctx, m.WithTimeout(readTimeout), b, log)
 	mux := http.NewServeMux()
 	mux.Handle("POST "+officeapi.InboxPath, handle(s, s.inbox))
-	mux.Handle("POST "+officeapi.StatementPath, handle(s, s.statement))
-	mux.Handle("POST "+officeapi.CorrectionsPath, handle(s, s.corrections))
+	mux.Handle("POST "+officeapi.StatementPath, handle(s, billing(s, b.Statement)))
+	mux.Handle("POST "+officeapi.ItemsPath, handle(s, billing(s, b.Items)))
+	mux.Handle("POST "+officeapi.CorrectionsPath, handle(s, billing(s, b.Corrections)))
 	mux.Handle("POST "+officeapi.DisclosurePath, handle(s, s.disclose))
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusNotFound)
@@ -76,6 +76,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	context.AfterFunc(ctx, func() { web.Close() })
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
+	tasks.Go(func() error { return b.keepTotals(ctx, log) })
 	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()
 }
@@ -168,12 +169,6 @@ func decodeRequest[Query any](r *http.Request) (*officeapi.Request[Query], error
 	if err := decoder.Decode(request); err != nil || decoder.More() {
 		return nil, code.Malformed.Errorf("the request is not one JSON object of the right form")
 	}
-	if p, ok := any(&request.Query).(*office.Period); ok && r.URL.Query().Has(officeapi.AccountedFor) {
-		var err error
-		if p.AccountedFor, err = strconv.ParseUint(r.URL.Query().Get(officeapi.AccountedFor), 10, 64); err != nil {
-			return nil, code.Malformed.Errorf("%s is not a count", officeapi.AccountedFor)
-		}
-	}
 	return request, nil
 }
 
@@ -232,20 +227,15 @@ func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Req
 	return s.books.Gap(ctx, caller.Name, min(r.Query.After, r.Through), past)
 }
 
-func (s *server) statement(ctx context.Context, caller client.Card, r *officeapi.Request[office.Period], each func(*office.Line) error) (*office.Summary, error) {
-	if err := s.authorize(ctx, caller, r); err != nil {
-		return nil, err
+// billing returns the method that answers for a period, to a caller who may see it.
+func billing[Item any](s *server, answer func(context.Context, office.Period, uint64, func(*Item) error) (*office.Summary, error)) method[office.Period, Item, office.Summary] {
+	return func(ctx context.Context, caller client.Card, r *officeapi.Request[office.Period], each func(*Item) error) (*office.Summary, error) {
+		if err := s.authorize(ctx, caller, r); err != nil {
+			return nil, err
+		}
+		s.awaitRetry()
+		return answer(ctx, r.Query, r.Through, each)
 	}
-	s.awaitRetry()
-	return s.books.Statement(ctx, r.Query, r.Through, each)
-}
-
-func (s *server) corrections(ctx context.Context, caller client.Card, r *officeapi.Request[office.Period], each func(*office.Correction) error) (*office.Summary, error) {
-	if err := s.authorize(ctx, caller, r); err != nil {
-		return nil, err
-	}
-	s.awaitRetry()
-	return s.books.Corrections(ctx, r.Query, r.Through, each)
 }
 
 // authorize shows others' sums only to a caller whom the dealers would show every trade behind them.

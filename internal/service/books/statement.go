@@ -1,76 +1,20 @@
 package books
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
-	"maps"
 	"math"
-	"slices"
-	"strings"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/office"
 )
 
-// A lineKey names one line of a statement.
-type lineKey struct {
-	start  int64
-	member string
-}
-
-// A sheet is lines in the making.
-type sheet map[lineKey]*office.Line
-
-func (s sheet) account(start int64, member string, oneSided bool) *office.Account {
-	line := s[lineKey{start, member}]
-	if line == nil {
-		line = &office.Line{Member: member, Start: time.Unix(start, 0).UTC()}
-		s[lineKey{start, member}] = line
-	}
-	if oneSided {
-		return &line.OneSided
-	}
-	return &line.Account
-}
-
-func add(to *office.Account, a office.Account) {
-	to.BoughtWh.Add(a.BoughtWh)
-	to.SoldWh.Add(a.SoldWh)
-	to.Due.Billionths.Add(a.Due.Billionths)
-}
-
-func (s sheet) merge(other sheet) {
-	for key, line := range other {
-		add(s.account(key.start, key.member, false), line.Account)
-		add(s.account(key.start, key.member, true), line.OneSided)
-	}
-}
-
-// emit gives each the lines in order.
-func (s sheet) emit(each func(*office.Line) error) error {
-	for _, line := range slices.SortedFunc(maps.Values(s), func(a, b *office.Line) int {
-		return cmp.Or(a.Start.Compare(b.Start), strings.Compare(a.Member, b.Member))
-	}) {
-		if err := each(line); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// A tally is the making of one statement.
+// A tally is a bill that goes through the sales of its period.
 type tally struct {
-	*closing
-	books    *Books
-	period   span
-	interval int64       // the period's length, if it has no intervals
-	member   string      // the only one that gets lines, if any
-	classes  []saleClass // those that have any sale
+	*bill
+	classes []saleClass // those that have any sale
 }
 
 // A saleClass is one range of an index by delivery: see classOf.
@@ -79,47 +23,35 @@ type saleClass struct {
 	seconds  int64
 }
 
-// closedAt checks a period, and returns the books as they count for it.
-func (b *Books) closedAt(ctx context.Context, p office.Period, through uint64) (c *closing, _ error) {
-	if p.AsOf > through {
-		return nil, code.Malformed.Errorf("position %d lies past the ledger's last trade, which is %d", p.AsOf, through)
-	}
+// tally has do give the items of an answer that is as of a period's closing.
+func (b *Books) tally(ctx context.Context, p office.Period, through uint64, do func(*tally) error) (*office.Summary, error) {
 	if err := p.Check(); err != nil {
 		return nil, err
 	}
-	err := b.read(ctx, func(v *view) (err error) {
-		c, err = v.closing(p, through)
-		return err
+	return b.answer(ctx, p, through, func(r *bill) error {
+		t := &tally{bill: r}
+		if err := b.read(ctx, t.findClasses); err != nil {
+			return err
+		}
+		if err := do(t); err != nil {
+			return err
+		}
+		return r.countCorrections(ctx)
 	})
-	return c, err
 }
 
 // Statement gives each the lines of a period, by time and then by name. The books must have reached through.
 func (b *Books) Statement(ctx context.Context, p office.Period, through uint64, each func(*office.Line) error) (*office.Summary, error) {
-	return b.returns.steady(func() (*office.Summary, error) { return b.statement(ctx, p, through, each) })
-}
-
-func (b *Books) statement(ctx context.Context, p office.Period, through uint64, each func(*office.Line) error) (*office.Summary, error) {
-	closed, err := b.closedAt(ctx, p, through)
-	if err != nil {
-		return nil, err
-	}
-	t := &tally{books: b, period: span{p.From.Unix(), p.To.Unix()}, closing: closed, member: p.Member}
-	t.interval = cmp.Or(int64(p.Interval/time.Second), t.period.to-t.period.from)
-	err = b.read(ctx, t.findClasses)
-	switch {
-	case err != nil:
-	case p.Member != "":
-		err = t.oneMember(ctx, each)
-	case p.Interval == 0:
-		err = t.wholePeriod(ctx, each)
-	default:
-		err = t.byInterval(ctx, each)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return b.corrections(ctx, p, closed, through, func(*office.Correction) error { return nil })
+	return b.tally(ctx, p, through, func(t *tally) error {
+		switch {
+		case p.Member != "":
+			return t.oneMember(ctx, each)
+		case p.Interval == 0:
+			return t.wholePeriod(ctx, each)
+		default:
+			return t.byInterval(ctx, each)
+		}
+	})
 }
 
 // findClasses takes those that the sales or their sums have, so that neither can hide a class by itself.
@@ -145,58 +77,95 @@ func (t *tally) findClasses(v *view) error {
 	return nil
 }
 
-// post spreads a sale over the intervals of a window.
-func (t *tally) post(s sheet, w span, sold *sale) {
-	first := w.from + max(sold.start-w.from, 0)/t.interval*t.interval
-	for start := first; start < min(sold.end, w.to); start += t.interval {
-		wh := sold.within(span{start, min(start+t.interval, w.to)})
-		if t.member != sold.buyer {
-			add(s.account(start, sold.seller, sold.oneSided), office.Account{SoldWh: office.SumOf(wh), Due: sold.valueOf(wh)})
-		}
-		if t.member != sold.seller {
-			add(s.account(start, sold.buyer, sold.oneSided), office.Account{BoughtWh: office.SumOf(wh), Due: sold.valueOf(-wh)})
+// lineAt returns the start of the line that a time of the period belongs to.
+func (t *tally) lineAt(at int64) int64 { return at - (at-t.period.from)%t.interval }
+
+// poster returns a function that spreads a sale over the intervals of a window.
+func (t *tally) poster(s sheet, w span) func(*sale, standing) {
+	return func(sold *sale, stood standing) {
+		for start := t.lineAt(max(sold.start, w.from)); start < min(sold.end, w.to); start += t.interval {
+			s.post(start, sold, sold.within(span{max(start, w.from), min(start+t.interval, w.to)}, stood.wh), t.member)
 		}
 	}
 }
 
-// scanStarts posts the sales that count, that overlap a window, and that start within a span.
-func (t *tally) scanStarts(ctx context.Context, s sheet, w, starts span) error {
-	return t.books.read(ctx, func(v *view) (err error) {
-		for i := 0; err == nil && i < len(t.classes); i++ {
-			c := t.classes[i]
-			err = t.scanClass(v, s, w, c, span{max(starts.from, w.from-c.seconds+1), starts.to})
-		}
-		return err
-	})
+// A scan selects the sales of some classes that overlap a window, and start within a span.
+type scan struct {
+	classes        []saleClass
+	window, starts span
 }
 
-func (t *tally) scanClass(v *view, s sheet, w span, c saleClass, starts span) (err error) {
-	var ended map[string]int64
-	if !c.oneSided {
-		ended, err = v.endings(c.seconds, starts)
-	}
-	if err != nil {
-		return err
-	}
-	sold := sale{oneSided: c.oneSided}
-	return v.delivered(&sold, c.seconds, starts, func() {
-		if sold.overlaps(w) && t.counts(&sold, ended[string(sold.deal)]) {
-			t.post(s, w, &sold)
+// scanOf selects all sales of some classes that overlap a window.
+func scanOf(classes []saleClass, w span) scan { return scan{classes, w, span{math.MinInt64, w.to}} }
+
+// scan gives each the selected sales that stand.
+func (t *tally) scan(v *view, selected scan, each func(*sale, standing)) error {
+	for _, c := range selected.classes {
+		starts := span{max(selected.starts.from, selected.window.from-c.seconds+1), selected.starts.to}
+		var changes map[string][]change
+		var err error
+		if !c.oneSided {
+			changes, err = v.changes(c.seconds, starts, t.closed)
 		}
-	})
+		if err != nil {
+			return err
+		}
+		sold, counts := sale{oneSided: c.oneSided}, t.closed.has
+		err = v.delivered(&sold, c.seconds, starts, func() {
+			if stood := standingOf(&sold, changes[string(sold.deal)], counts); stood.stands() && sold.overlaps(selected.window) {
+				each(&sold, stood)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tally) postScan(ctx context.Context, s sheet, selected scan) error {
+	return t.books.read(ctx, func(v *view) error { return t.scan(v, selected, t.poster(s, selected.window)) })
+}
+
+// scanOwn gives each the member's sales that stand and overlap a window. It goes by the member's own trades, so that its cost follows those.
+func (t *tally) scanOwn(ctx context.Context, w span, each func(*sale, standing)) error {
+	known := newKnownChanges(t.closed)
+	for first, last := range stretches(0, t.closed.asOf, stretchBits) {
+		err := t.books.read(ctx, func(v *view) error {
+			own, err := v.ownPositions(t.member, first, last)
+			if err != nil {
+				return err
+			}
+			var sales []sale
+			err = v.ownSales(own, func(sold *sale) {
+				if sold.overlaps(w) {
+					sales = append(sales, *sold)
+				}
+			})
+			for i := 0; err == nil && i < len(sales); i++ {
+				var changes []change
+				changes, err = known.of(v, &sales[i])
+				if stood := standingOf(&sales[i], changes, t.closed.has); stood.stands() {
+					each(&sales[i], stood)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // maxOwnLines bounds the lines of one member that a call holds in memory. A month of quarters fits.
 const maxOwnLines = 4096
 
-// oneMember goes by the member's own trades, so that its cost follows those.
 func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) error {
 	for from := t.period.from; from < t.period.to; from += maxOwnLines * t.interval {
 		s, w := make(sheet), span{from, min(from+maxOwnLines*t.interval, t.period.to)}
-		for first, last := range stretches(0, uint64(t.asOf), stretchBits) {
-			if err := t.books.read(ctx, func(v *view) error { return t.scanOwn(v, s, w, first, last) }); err != nil {
-				return err
-			}
+		if err := t.scanOwn(ctx, w, t.poster(s, w)); err != nil {
+			return err
 		}
 		if err := s.emit(each); err != nil {
 			return err
@@ -205,45 +174,58 @@ func (t *tally) oneMember(ctx context.Context, each func(*office.Line) error) er
 	return nil
 }
 
-func (t *tally) scanOwn(v *view, s sheet, w span, first, last int64) error {
-	return v.ownSales(t.member, first, last, func(sold *sale) error {
-		if !sold.overlaps(w) {
-			return nil
-		}
-		endedBy, err := v.endedBy(sold, t.asOf)
-		if err == nil && t.counts(sold, endedBy) {
-			t.post(s, w, sold)
+// wholePeriod takes the days that lie within the period from the totals, and scans the rest.
+func (t *tally) wholePeriod(ctx context.Context, each func(*office.Line) error) error {
+	s := make(sheet)
+	covered, err := t.postTotals(ctx, s)
+	if err != nil {
+		return err
+	}
+	scans := t.scansBeside(covered)
+	var taken atomic.Int64
+	sheets, err := inParallel(ctx, func(ctx context.Context, _ int, s sheet) (err error) {
+		for next := taken.Add(1); err == nil && next <= int64(len(scans)); next = taken.Add(1) {
+			err = t.postScan(ctx, s, scans[next-1])
 		}
 		return err
-	})
-}
-
-// wholePeriod shares out the sales by their start, so that each is read once.
-func (t *tally) wholePeriod(ctx context.Context, each func(*office.Line) error) error {
-	const share = 6 * 3600
-	var taken atomic.Int64
-	sheets, err := inParallel(ctx, func(ctx context.Context, _ int, s sheet) error {
-		for {
-			from := t.period.from + taken.Add(share) - share
-			if from >= t.period.to {
-				return nil
-			}
-			starts := span{from, min(from+share, t.period.to)}
-			if from == t.period.from {
-				starts.from = math.MinInt64
-			}
-			if err := t.scanStarts(ctx, s, t.period, starts); err != nil {
-				return err
-			}
-		}
 	})
 	if err != nil {
 		return err
 	}
-	for _, s := range sheets[1:] {
-		sheets[0].merge(s)
+	for _, part := range sheets {
+		s.merge(part)
 	}
-	return sheets[0].emit(each)
+	return s.emit(each)
+}
+
+// scansBeside returns scans of all in the period that the totals of some spans do not hold. It shares out the sales by their start, so that each is read once.
+func (t *tally) scansBeside(covered []span) (scans []scan) {
+	const share = 3 * 3600
+	cut := func(classes []saleClass, w span) {
+		for from := w.from; from < w.to && len(classes) > 0; from += share {
+			starts := span{from, min(from+share, w.to)}
+			if from == w.from {
+				starts.from = math.MinInt64
+			}
+			scans = append(scans, scan{classes, w, starts})
+		}
+	}
+	var short, long []saleClass
+	for _, c := range t.classes {
+		if c.seconds <= maxTotalledClass {
+			short = append(short, c)
+		} else {
+			long = append(long, c)
+		}
+	}
+	cut(long, t.period)
+	from := t.period.from
+	for _, w := range covered {
+		cut(short, span{from, w.from})
+		from = w.to
+	}
+	cut(short, span{from, t.period.to})
+	return scans
 }
 
 // byInterval works on a few intervals at a time. All members' lines for a month would not fit in memory.
@@ -255,7 +237,7 @@ func (t *tally) byInterval(ctx context.Context, each func(*office.Line) error) e
 			if w.from >= w.to {
 				return nil
 			}
-			return t.scanStarts(ctx, s, w, span{math.MinInt64, w.to})
+			return t.postScan(ctx, s, scanOf(t.classes, w))
 		})
 		for _, s := range sheets {
 			if err == nil {

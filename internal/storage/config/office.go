@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/text"
@@ -17,6 +18,7 @@ type Office struct {
 	Database string `toml:"database" comment:"A SQLite file, which is made if it is missing, or a postgres:// URL."`
 	Listen   string `toml:"listen" comment:"Where to listen for members."`
 	Monitor  string `toml:"monitor,omitempty" comment:"Where to serve /metrics, /healthz and /readyz. It has no password."`
+	Zone     string `toml:"zone,omitempty" comment:"The time zone in which you bill, whose statements are the fastest. The default is UTC."`
 
 	Proofs             string `toml:"proofs,omitempty" comment:"The folder of the proofs that watchers are sent. The default is beside a SQLite file, or else in the profile."`
 	ProofDays          int    `toml:"proof_days,omitempty" comment:"For how many days a proof is kept. The default is 7."`
@@ -68,7 +70,25 @@ func (o *Office) check(dir string) (err error) {
 	if err := cmp.Or(err, Locate("profile", &o.Profile, dir), (&Process{Listen: o.Listen, Monitor: o.Monitor}).CheckNetwork()); err != nil {
 		return err
 	}
+	if _, err := Zone(o.Zone); err != nil {
+		return fmt.Errorf("zone: %w", err)
+	}
 	return o.checkWatching(dir)
+}
+
+// Zone returns the time zone of a name that means the same on every machine.
+func Zone(name string) (*time.Location, error) {
+	zone, err := time.LoadLocation(name)
+	if err != nil || zone == time.Local || name == "localtime" { // both stand for this machine's
+		return nil, fmt.Errorf("%q is no time zone; name one such as Europe/Berlin", name)
+	}
+	return zone, nil
+}
+
+// Location returns the zone of a file that has been loaded.
+func (o *Office) Location() *time.Location {
+	zone, _ := Zone(o.Zone)
+	return zone
 }
 
 // checkWatching also fills in the defaults.

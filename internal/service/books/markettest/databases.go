@@ -18,6 +18,7 @@ var Databases = map[string]func(testing.TB) string{
 }
 
 // SameTables fails unless two offices' databases hold exactly the same rows, and returns how many.
+// It leaves out returns, which is each office's own history, and the totals, which follow in the background.
 func SameTables(t testing.TB, one, other string) int {
 	t.Helper()
 	a, b := dump(t, one), dump(t, other)
@@ -41,11 +42,11 @@ func dump(t testing.TB, database string) (lines []string) {
 	db, err := sql.Open(driver, database)
 	must(err)
 	defer db.Close()
-	for _, table := range []string{"office", "trades", "deals", "one_sided", "voids", "endings", "sums"} {
+	for _, table := range []string{"office", "trades", "deals", "one_sided", "voids", "endings", "changes", "sums"} {
 		order := " ORDER BY position"
 		if table == "sums" {
 			// A list that has lost its rows is like one that had none, and only an office that missed a trade sees it return.
-			order = " WHERE sum <> 0 AND list NOT IN ('return', 'returns') ORDER BY 1, 2, 3, 4"
+			order = " WHERE sum <> 0 AND list <> 'returns' ORDER BY 1, 2, 3, 4"
 		}
 		rows, err := db.Query("SELECT * FROM " + table + order)
 		must(err)

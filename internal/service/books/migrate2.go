@@ -1,0 +1,165 @@
+package books
+
+// The tables of version 2 have checksums, so all that version 3 adds is derived from proven rows, in one transaction.
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/energy"
+)
+
+// oldReturnName is the list under whose keys version 2 recorded the trades that had returned.
+const oldReturnName = "return"
+
+// fenceVersion2 fails the next commit of an office of version 2 that still runs. It would add a cancellation with no row of changes.
+const fenceVersion2 = `ALTER TABLE office RENAME total TO grand_total`
+
+// uncheckedChanges gives the endings and voids of version 1 their rows of changes, with no checksum and no delivery.
+const uncheckedChanges = `
+	INSERT INTO changes SELECT position, deal, kind, NULL, 1, 0, 0, NULL, 0, 0, 0 FROM endings WHERE kind = 'cancel' AND position > (SELECT position FROM office);
+	INSERT INTO changes SELECT v.position, v.deal, 'void', v.sent_to, (SELECT count(*) FROM endings e WHERE e.position = v.position), 0, 0, v.reason, 0, 0, 0
+		FROM voids v WHERE v.position > (SELECT position FROM office)`
+
+// migrateFrom2 reports whether it has left any trade to be read from the ledger again.
+func (v *view) migrateFrom2() (rereads bool, _ error) {
+	if err := v.exec(v.dialect.types.Replace(schema[strings.Index(schema, firstOfVersion3):]) + uncheckedChanges); err != nil {
+		return false, err
+	}
+	e := newEdit(v)
+	for _, step := range []func() error{e.deriveChanges, e.deriveReturns, e.dropRecentSums} {
+		if err := step(); err != nil {
+			return false, err
+		}
+	}
+	rereads, err := e.doubtOthers()
+	if err != nil {
+		return false, err
+	}
+	e.head.version = schemaVersion
+	if err := e.storeSums(); err != nil {
+		return false, err
+	}
+	return rereads, v.exec(`DELETE FROM sums WHERE list = 'member' AND major >= $1 AND sum = 0`, firstRecent(v.head.position))
+}
+
+// checked reads into r every checked row of a table whose rows are in lists by delivery, and proves that none is missing.
+func (v *view) checked(r row, each func()) error {
+	read, err := v.rows(r, `position <= $1`, []any{v.head.position}, each)
+	if err != nil {
+		return err
+	}
+	var sum, written int64
+	err = v.query(`SELECT sum FROM sums WHERE list = $1 AND major > 0`, []any{r.table()}, []any{&sum}, func() { written = plus(written, sum) })
+	if err == nil && read != written {
+		return v.damaged("the rows of %s are not all those that were written", r.table())
+	}
+	return err
+}
+
+// deriveChanges takes voids and first cancellations from their tables, and the repeats of acceptances and cancellations from trades.
+func (e *edit) deriveChanges() error {
+	var end ending
+	var sent void
+	var changes []row
+	endings, voids := make(map[string]ending), make(map[string][]void)
+	if err := e.checked(&end, func() { endings[string(end.deal)] = end }); err != nil {
+		return err
+	}
+	if err := e.checked(&sent, func() { voids[string(sent.deal)] = append(voids[string(sent.deal)], sent) }); err != nil {
+		return err
+	}
+	cancel := func(position int64, of ending) {
+		changes = append(changes, &change{position: position, deal: of.deal, kind: string(deal.KindCancel), alone: 1, delivery: of.delivery})
+	}
+	for _, first := range endings {
+		if first.kind == string(deal.KindCancel) {
+			cancel(first.position, first)
+		}
+	}
+	for id, ofDeal := range voids {
+		for _, sent := range ofDeal {
+			c := &change{position: sent.position, deal: sent.deal, kind: string(deal.KindVoid), sentTo: optional(sent.sentTo), reason: sent.reason, delivery: sent.delivery}
+			completes := slices.ContainsFunc(ofDeal, func(first void) bool { return first.position < sent.position && first.sentTo != sent.sentTo })
+			if endings[id].position == sent.position && !completes { // version 2 did not record whether a later void would have ended the deal alone
+				c.alone = 1
+			}
+			changes = append(changes, c)
+		}
+	}
+	const repeated = `position <= $1 AND (kind = 'deal' AND NOT EXISTS (SELECT 1 FROM deals WHERE deals.position = trades.position)
+		OR kind = 'cancel' AND NOT EXISTS (SELECT 1 FROM endings WHERE endings.position = trades.position))`
+	var t trade
+	var repeats []trade
+	if _, err := e.rows(&t, repeated, []any{e.head.position}, func() { repeats = append(repeats, t) }); err != nil {
+		return err
+	}
+	sales, err := e.salesOf(repeats)
+	if err != nil {
+		return err
+	}
+	for _, t := range repeats {
+		if sold, accepts := sales[t.position]; accepts {
+			changes = append(changes, sold.repeatAt(t.position))
+		} else if first, ended := endings[string(t.deal)]; ended {
+			cancel(t.position, first)
+		} else {
+			return e.damaged("the ending of trade %d is missing", t.position)
+		}
+	}
+	return e.insert(changes)
+}
+
+// deriveReturns moves the records of returns out of sums. They and their list added up to nothing there.
+func (e *edit) deriveReturns() error {
+	var c comeback
+	var key string
+	var comebacks []row
+	err := e.query(`SELECT minor, major, member FROM sums WHERE list = $1`, []any{oldReturnName}, []any{&c.position, &c.postedAt, &key}, func() {
+		c.number = 0
+		fmt.Sscan(key, &c.number) // the first builds gave no number
+		comebacks = append(comebacks, new(c))
+	})
+	if err != nil {
+		return err
+	}
+	if err := e.exec(`DELETE FROM sums WHERE list IN ($1, $2)`, oldReturnName, returnsList.name); err != nil {
+		return err
+	}
+	return e.insert(comebacks)
+}
+
+// dropRecentSums takes out the sums of the members' lists that version 3 has not stored yet at this position.
+func (e *edit) dropRecentSums() error {
+	var sum int64
+	l := ofMember("", 0)
+	const query = `SELECT major, member, sum FROM sums WHERE list = $1 AND major BETWEEN $2 AND $3`
+	return e.query(query, []any{l.name, firstRecent(e.head.position), int64(math.MaxInt64)}, []any{&l.major, &l.member, &sum}, func() {
+		if !l.stored(e.head.position) {
+			e.changes[l] = plus(0, -sum)
+		}
+	})
+}
+
+// doubtOthers has the books lack each trade that may be an adjustment, since earlier builds stored those as of the kind other.
+// No statement passes for whole until RetryLost has read them again.
+func (e *edit) doubtOthers() (found bool, _ error) {
+	var t trade
+	var doubted []trade
+	_, err := e.rows(&t, `position <= $1 AND kind = $2 AND author = $3`, []any{e.head.position, string(energy.KindOther), deal.Office}, func() { doubted = append(doubted, t) })
+	for i := 0; err == nil && i < len(doubted); i++ {
+		t := &doubted[i]
+		for _, n := range t.appendNamings(nil) {
+			if l := ofMember(n.member, n.position); l.stored(e.head.position) {
+				e.changes[l] = plus(e.changes[l], -checksumOf(&n.position))
+			}
+		}
+		if err = e.exec(`DELETE FROM trades WHERE position = $1`, t.position); err == nil {
+			err = e.insert([]row{&trade{position: t.position, id: t.id, timeMs: t.timeMs, kind: string(energy.KindWrittenOff)}})
+		}
+	}
+	return len(doubted) > 0, err
+}
