@@ -83,9 +83,11 @@ type SubmitRequest struct {
 	HintedEpoch uint64 `protobuf:"varint,2,opt,name=hinted_epoch,json=hintedEpoch,proto3" json:"hinted_epoch,omitempty"`
 	// Allows a short receipt, which has the block's seal and not the batch's certificate. The gateway gives one only
 	// if this call saves the trade, since the caller may have to read a trade that was saved before.
-	ShortReceipt  bool `protobuf:"varint,3,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShortReceipt bool `protobuf:"varint,3,opt,name=short_receipt,json=shortReceipt,proto3" json:"short_receipt,omitempty"`
+	// If set, and the split's epoch has just closed, the caller would like the next committee in place of the refusal.
+	WantsCommittee bool `protobuf:"varint,4,opt,name=wants_committee,json=wantsCommittee,proto3" json:"wants_committee,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -139,6 +141,13 @@ func (x *SubmitRequest) GetShortReceipt() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetWantsCommittee() bool {
+	if x != nil {
+		return x.WantsCommittee
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -148,7 +157,9 @@ type SubmitResponse struct {
 	Completion []byte `protobuf:"bytes,3,opt,name=completion,proto3" json:"completion,omitempty"`
 	// In place of the refusal stale_roster: the header and seal of a block that names a later roster than the split does.
 	// The split can no longer be saved. That does not show that its ID is free, since it may have been saved before.
-	StaleRoster   []byte `protobuf:"bytes,4,opt,name=stale_roster,json=staleRoster,proto3" json:"stale_roster,omitempty"`
+	StaleRoster []byte `protobuf:"bytes,4,opt,name=stale_roster,json=staleRoster,proto3" json:"stale_roster,omitempty"`
+	// In place of the refusal stale_epoch, if it was wanted: the committee after the split's, with its proof.
+	Committee     []byte `protobuf:"bytes,5,opt,name=committee,proto3" json:"committee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +218,13 @@ func (x *SubmitResponse) GetCompletion() []byte {
 func (x *SubmitResponse) GetStaleRoster() []byte {
 	if x != nil {
 		return x.StaleRoster
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetCommittee() []byte {
+	if x != nil {
+		return x.Committee
 	}
 	return nil
 }
@@ -1897,18 +1915,20 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x17sealed/v1/gateway.proto\x12\tsealed.v1\"C\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12$\n" +
-	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"m\n" +
+	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"\x96\x01\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05split\x18\x01 \x01(\fR\x05split\x12!\n" +
 	"\fhinted_epoch\x18\x02 \x01(\x04R\vhintedEpoch\x12#\n" +
-	"\rshort_receipt\x18\x03 \x01(\bR\fshortReceipt\"\x93\x01\n" +
+	"\rshort_receipt\x18\x03 \x01(\bR\fshortReceipt\x12'\n" +
+	"\x0fwants_committee\x18\x04 \x01(\bR\x0ewantsCommittee\"\xb1\x01\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12$\n" +
 	"\x0ehint_within_ms\x18\x02 \x01(\rR\fhintWithinMs\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x03 \x01(\fR\n" +
 	"completion\x12!\n" +
-	"\fstale_roster\x18\x04 \x01(\fR\vstaleRoster\"U\n" +
+	"\fstale_roster\x18\x04 \x01(\fR\vstaleRoster\x12\x1c\n" +
+	"\tcommittee\x18\x05 \x01(\fR\tcommittee\"U\n" +
 	"\rLookupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x16\n" +

@@ -26,6 +26,9 @@ const (
 // maxReceiptResponse has room for the largest receipt or proof of absence.
 const maxReceiptResponse = 64 << 10
 
+// MaxCommitteeInRefusal is the largest committee that fits in a SubmitResponse. Only very long names make a larger one.
+const MaxCommitteeInRefusal = maxReceiptResponse - 16
+
 // maxPartResponse has room for the largest part of a manifest. A member asks each gateway for up to 16 at once.
 const maxPartResponse = 16 << 10
 

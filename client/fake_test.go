@@ -58,6 +58,8 @@ type fake struct {
 
 // A vice is how a fake misbehaves. Each field may be nil.
 type vice struct {
+	carried func(committee []byte) []byte // if set, a refusal carries the committee, as this returns it
+
 	gate      func(ctx context.Context, procedure string) error // runs before the call
 	receipt   func(honest []byte) ([]byte, error)               // runs once the trade is saved
 	submit    func() *api.SubmitResponse                        // answers in place of the ledger
@@ -207,6 +209,10 @@ func (f *fake) Submit(_ context.Context, r *api.SubmitRequest) (*api.SubmitRespo
 	if n != nil && r.HintedEpoch > s.Epoch {
 		n.claimed.Store(true)
 		return &api.SubmitResponse{Completion: n.coming.Load().Completion()}, nil
+	}
+	if carry := f.get().carried; carry != nil && r.WantsCommittee && s.Epoch+1 == f.world.Epoch() {
+		next, err := f.world.Committee(f.world.Epoch())
+		return &api.SubmitResponse{Committee: carry(next)}, err
 	}
 	if forge := f.get().submit; forge != nil {
 		return forge(), nil

@@ -20,6 +20,7 @@ type hints struct {
 	latest     atomic.Pointer[committee.Committee] // which a gateway says will sit next; nothing is split for it
 	heeded     atomic.Uint64                       // the last epoch in which a notice was
 	completing sync.Mutex
+	wanting    atomic.Bool // a trade in flight has asked for the next committee in place of a refusal
 }
 
 // hintedEpoch returns the epoch of the hint, if that is the next, and otherwise 0.
@@ -73,7 +74,12 @@ func (l *Ledger) complete(completion []byte) {
 		return
 	}
 	if data, err := latest.Complete(h, completion); err == nil {
-		_, _ = l.verifier.Advance(data) // the caller goes by the verifier
-		l.checkpoint.update()
+		l.advance(data)
 	}
+}
+
+// advance learns a later committee, if its proof holds.
+func (l *Ledger) advance(proven []byte) {
+	_, _ = l.verifier.Advance(proven) // the caller goes by the verifier
+	l.checkpoint.update()
 }

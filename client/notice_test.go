@@ -128,3 +128,27 @@ func TestFalseNoticesTakeOneTokenInAnEpoch(t *testing.T) {
 		t.Errorf("%.1f tokens are left, of 3", left)
 	}
 }
+
+func TestARefusalThatCarriesTheCommitteeSparesAFetchAndIsNeverTrusted(t *testing.T) {
+	t.Parallel()
+	for _, forged := range []bool{false, true} {
+		s, m := idleMember(t, 0)
+		s.Handover()
+		s.bad.set(vice{carried: func(proven []byte) []byte {
+			if forged {
+				c, _ := ledger.NewVerifier(s.Genesis).Resume(proven)
+				c.Seats[1].Delivery = c.Draw[0]
+				return c.Encode()
+			}
+			return proven
+		}})
+		before := s.bad.count(committees)
+		receipt, err := m.Submit(within(t, ample), counterparty, body)
+		if err != nil || receipt.Epoch != s.Epoch() {
+			t.Fatalf("%+v, %v", receipt, err)
+		}
+		if fetches := s.bad.count(committees) - before; (fetches > 0) != forged {
+			t.Errorf("the committee was forged: %v, and the member made %d fetches", forged, fetches)
+		}
+	}
+}

@@ -222,7 +222,7 @@ func (l *Ledger) checkSeal(c *ledger.ProvenCommittee, s *ledger.SealedHeader) er
 	return s.Header.Verify(l.verifier.Ledger(), c.Committee, &s.Seal)
 }
 
-// A sharedOpener keeps one opener for all of a Ledger's watches, since its tables are large and its keys seldom change.
+// A sharedOpener keeps one opener for a Ledger's watches and the checks of its splits, since its tables are large and its keys seldom change.
 type sharedOpener struct {
 	mu           sync.Mutex
 	vault, audit group.Encoded
@@ -243,6 +243,13 @@ func (s *sharedOpener) under(c *committee.Committee) (*share.Opener, error) {
 		s.vault, s.audit, s.opener = c.Vault[0], c.AuditKey(), opener
 	}
 	return s.opener, nil
+}
+
+// forget has the tables built anew.
+func (s *sharedOpener) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opener = nil
 }
 
 // openedTogether is one core's share of the trades that Open is given.

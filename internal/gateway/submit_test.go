@@ -135,6 +135,26 @@ func TestASpoiltTwinDoesNotHurt(t *testing.T) {
 	}
 }
 
+func TestARefusalCarriesOnlyTheNextCommitteeAndOnlyIfWanted(t *testing.T) {
+	r := newRig(t, 4)
+	stale := r.split(r.draft(0))
+	wanting := &api.SubmitRequest{Split: wire.Marshal(stale), WantsCommittee: true}
+	r.handOver()
+	_, err := r.client.Committee(r.ctx, nil, &api.CommitteeRequest{Epoch: 2}) // waits for the gateway
+	r.must(err)
+	r.fails(code.StaleEpoch, r.submit(r.client, 0, stale))
+	response, err := r.client.SubmitRequest(r.ctx, r.as(0), wanting)
+	r.must(err)
+	if c, err := ledger.NewVerifier(r.genesis).Resume(response.Committee); err != nil || c.Epoch != 2 {
+		t.Fatalf("the committee in the refusal: %v", err)
+	}
+	r.handOver()
+	_, err = r.client.Committee(r.ctx, nil, &api.CommitteeRequest{Epoch: 3})
+	r.must(err)
+	_, err = r.client.SubmitRequest(r.ctx, r.as(0), wanting)
+	r.want(code.StaleEpoch, err)
+}
+
 func TestAClosingEpochFailsItsUnsavedTrades(t *testing.T) {
 	r := newRig(t, 4)
 	r.set(forgetful, 0, 1, 2, 3)

@@ -186,10 +186,15 @@ export class Proofs {
   async complete(service: Service, completion: Bytes) {
     try {
       const proven = this.hints.complete(completion);
-      if (proven) await this.#walker.learn(service, () => this.verifier.committees.advance(proven));
+      if (proven) await this.advance(service, proven);
     } catch {
       // The hint or the completion was false, so the caller fetches the whole committee.
     }
+  }
+
+  /** Learns a later committee, if its proof holds. Otherwise the caller fetches one. */
+  async advance(service: Service, proven: Bytes) {
+    await this.#walker.learn(service, () => this.verifier.committees.advance(proven)).catch(() => {});
   }
 
   /** Learns the latest committee that a gateway knows, which must not be older than the pin. */

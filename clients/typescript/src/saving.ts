@@ -36,6 +36,8 @@ interface Made {
 type Outcome = Receipt | "retired" | "expired" | "old_ledger";
 
 export class Saver {
+  #wanting = false;
+
   constructor(
     private readonly proofs: Proofs,
     private readonly calls: Calls,
@@ -132,9 +134,9 @@ export class Saver {
       }
       const sent = performance.now();
       const worthWaiting = () => this.calls.failover.saving.slowEverywhere(gateway, sent);
-      const response = await service.submit({ split: splits.get(epoch), hintedEpoch: BigInt(proofs.hints.epoch) }, worthWaiting);
-      if (response.completion.length > 0) {
-        await proofs.complete(service, response.completion);
+      const response = await this.#submitSplit(service, splits.get(epoch)!, worthWaiting);
+      if (response.completion.length > 0 || response.committee.length > 0) {
+        await (response.committee.length > 0 ? proofs.advance(service, response.committee) : proofs.complete(service, response.completion));
         throw new SealedError("stale_epoch", "the epoch has closed; split the trade again");
       }
       if (response.staleRoster.length > 0) {
@@ -160,6 +162,18 @@ export class Saver {
     return this.calls.run("saving", { ...rest(), refusal: "malformed", throttles: true }, (service, gateway) =>
       attempt(service, gateway).catch((err) => (made ? Promise.reject(err) : proofs.savedDespite(err, service, id))),
     );
+  }
+
+  /** One call at a time asks for the next committee, or a busy member would get a copy for each trade in flight. */
+  async #submitSplit(service: Service, split: Bytes, worthWaiting: () => boolean) {
+    const hintedEpoch = BigInt(this.proofs.hints.epoch);
+    const wantsCommittee = hintedEpoch === 0n && !this.#wanting;
+    if (wantsCommittee) this.#wanting = true;
+    try {
+      return await service.submit({ split, hintedEpoch, wantsCommittee }, worthWaiting);
+    } finally {
+      if (wantsCommittee) this.#wanting = false;
+    }
   }
 
   /** Returns the receipt if its trade is the draft, and binds both parties under the roster in force at its block. */

@@ -349,7 +349,12 @@ func (v *Verifier) learnAt(pin committee.Summary, data []byte, earliest uint64, 
 // verifyProof is p.Verify, and also holds what p proves against the committees that v knows.
 func (v *Verifier) verifyProof(p *CommitteeProof) error {
 	key := digest.Of(digest.CheckedProof, p)
-	verdict := v.proofs.get(key[:], func() error { return p.Verify(v.ledger, v.founders.Committee) })
+	verdict := v.proofs.get(key[:], func() error {
+		if p.sameFounding(v.LatestProven().Proof) { // whose seal was checked when that committee was learned
+			return p.verifyAfterFounding(v.ledger, v.founders.Committee)
+		}
+		return p.Verify(v.ledger, v.founders.Committee)
+	})
 	if verdict != nil && !errors.Is(verdict, code.TooOld) {
 		return verdict
 	}

@@ -214,6 +214,25 @@ func TestEveryByteOfAProvenCommitteeMatters(t *testing.T) {
 	}
 }
 
+// A verifier that has a committee already does not check the founders' seal again, and members pass a proof on in their receipts.
+func TestEveryByteMattersToAVerifierThatKnowsTheFounding(t *testing.T) {
+	l := ledgertest.Old(t, 4, 2)
+	encoded, v := l.Proven(2).Encode(), ledger.NewVerifier(l.Genesis)
+	if _, err := v.Advance(l.Proven(1).Encode()); err != nil {
+		t.Fatal(err)
+	}
+	for i := range encoded {
+		encoded[i] ^= 1
+		if _, err := v.Advance(encoded); err == nil {
+			t.Fatalf("it took the committee with byte %d of %d changed", i, len(encoded))
+		}
+		encoded[i] ^= 1
+	}
+	if _, err := v.Advance(encoded); err != nil {
+		t.Error(err)
+	}
+}
+
 // The largest usual receipt is of a full batch in a full block, which every dealer has sealed.
 func TestAReceiptOfAFullBlockFitsIn24KB(t *testing.T) {
 	l := ledgertest.Old(t, 64, 2)
