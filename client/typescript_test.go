@@ -372,6 +372,7 @@ func TestTypeScriptRefusals(t *testing.T) {
 	s.Break(readtest.Faults{Down: inARow(0, 3), Liars: inARow(3, 2), Lie: readtest.Liars["denies"]})
 	ts.expect(code.Unavailable, task{Profile: s.profile(t, bob, s.good), Verb: "read", ID: id, TimeoutMs: brief.Milliseconds()})
 
+	s.Break(readtest.Faults{}) // a member sends no split until a quorum has proved the tip
 	s.bad.set(vice{receipt: func([]byte) ([]byte, error) { return nil, code.UnknownMember.Errorf("who?") }})
 	if got := ts.expect(code.UnknownMember, task{Profile: s.profile(t, ann, s.bad), Verb: "submit", To: "bob", Body: body}); got.Draft == nil {
 		t.Error("a trade that a gateway saved and then refused is not called pending")
