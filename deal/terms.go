@@ -65,6 +65,9 @@ func (id ID) String() string                   { return hex.EncodeToString(id[:]
 func (id ID) MarshalText() ([]byte, error)     { return []byte(id.String()), nil }
 func (id *ID) UnmarshalText(text []byte) error { return wire.FromHex(id[:], text) }
 
+// Expires returns the expiry of the deal's terms, if that is before the year 2106.
+func (id ID) Expires() time.Time { return unix(int64(binary.BigEndian.Uint32(id[:]))) }
+
 func newID(ledger digest.Hash, expires time.Time, encodedTerms []byte) (id ID) {
 	sum := digest.Sum(digest.DealID, ledger[:], encodedTerms)
 	binary.BigEndian.PutUint32(id[:], uint32(expires.Unix()))

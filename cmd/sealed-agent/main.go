@@ -23,10 +23,21 @@ import (
 const defaultAddress = "127.0.0.1:7450"
 
 const help = `Usage: sealed-agent --profile=DIR [flags]
+       sealed-agent init --profile=DIR [--genesis=FILE] [--roster=FILE]
+       sealed-agent card --profile=DIR --name=NAME
+       sealed-agent replace-key --profile=DIR
 
 Offer one member's saving, reading, deals, proofs and inbox as HTTP, and print
 the URL. Callers send the text of agent.token, which is made in the profile.
-/openapi.json describes every operation.
+/openapi.json describes every operation. limits.toml in the profile bounds the
+deals that the agent makes.
+
+Commands:
+  init              Make a member's key and profile. Genesis and the roster are
+                    genesis.json and roster.json in the profile by default.
+  card              Print the card with which the authority admits the member.
+  replace-key       Give the profile a new key. A running agent changes to it
+                    once its card is admitted.
 
 Flags:
   --profile=DIR     The member's profile.
@@ -48,10 +59,13 @@ type command struct {
 func main() {
 	c := &command{address: netip.MustParseAddrPort(defaultAddress)}
 	program := cli.Small{
-		Name: "sealed-agent", Help: help, Required: []string{"profile"},
-		Flags: map[string]func(string) error{"profile": c.setProfile, "listen": c.setAddress, "drain-rate": c.setDrainRate},
+		Name: "sealed-agent", Help: help, Commands: c.enrollment(),
+		Default: cli.SmallCommand{
+			Flags: cli.SmallFlags{"profile": c.setProfile, "listen": c.setAddress, "drain-rate": c.setDrainRate}, Required: []string{"profile"},
+			Run: c.run,
+		},
 	}
-	os.Exit(program.Run(c.run))
+	os.Exit(program.Run())
 }
 
 func (c *command) setProfile(dir string) error {
@@ -80,6 +94,19 @@ func (c *command) run(ctx context.Context) error {
 
 	limitCores()
 	limitMemory(0)
+	announce := func(address net.Addr) { fmt.Printf("http://%v\n", address) }
+	for {
+		err := c.serve(ctx, announce)
+		if !errors.Is(err, agent.ErrKeyReplaced) {
+			return err
+		}
+		c.Log.Info("the profile's new key is in force, so the agent starts again with it")
+		announce = func(net.Addr) {}
+	}
+}
+
+// serve runs the agent with the key that the profile has now. It notes the port, so that a later call takes the same.
+func (c *command) serve(ctx context.Context, announce func(net.Addr)) error {
 	a, err := agent.Open(c.Options)
 	if err != nil {
 		return err
@@ -87,11 +114,12 @@ func (c *command) run(ctx context.Context) error {
 	defer a.Close()
 	limitMemory(len(a.Roster().Cards))
 
-	listener, err := net.Listen("tcp", c.address.String())
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(c.address))
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	fmt.Printf("http://%v\n", listener.Addr())
+	c.address = listener.Addr().(*net.TCPAddr).AddrPort()
+	announce(listener.Addr())
 	return a.Serve(ctx, listener)
 }
 

@@ -21,10 +21,12 @@ import (
 	"tidewater.example/sealed/internal/service/agent"
 )
 
+var delivery = time.Now().Add(24 * time.Hour).Truncate(time.Hour).UTC()
+
 // terms returns a proposal, with any further fields.
 func terms(to, more string) string {
 	return fmt.Sprintf(`{"to": %q, "side": "buy", "amount_wh": 7, "price_millionths_per_kwh": 0,
-		"start": "2027-06-01T12:00:00Z", "end": "2027-06-01T12:15:00Z"%s}`, to, more)
+		"start": %q, "end": %q%s}`, to, delivery.Format(time.RFC3339), delivery.Add(15*time.Minute).Format(time.RFC3339), more)
 }
 
 // The scenes share one cluster, and each has members of its own.
@@ -46,7 +48,7 @@ func runExamples(t *testing.T, c *devnet.Cluster) {
 		}
 	}
 	for example, want := range map[string]string{
-		"trade.sh": "10 kWh at 6.90\nm0 sold m1 42000 Wh\n",
+		"trade.sh": "10 kWh at 6.90\nm0 sold m1 4200 Wh\n",
 		"deal.py":  "the meter stands at 1204 kWh\nm0 sold m1 5000 Wh\n",
 	} {
 		for range 2 {

@@ -1,16 +1,12 @@
 package main
 
 import (
-	"cmp"
-	"crypto/rand"
 	"fmt"
 	"os"
-	"path/filepath"
 
+	"tidewater.example/sealed/internal/ops/enroll"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
-	"tidewater.example/sealed/internal/storage/config"
-	"tidewater.example/sealed/internal/storage/member"
 	"tidewater.example/sealed/internal/storage/profiles"
 )
 
@@ -32,32 +28,11 @@ type memberInit struct {
 	Roster  string `type:"path" placeholder:"FILE" help:"Where the roster is, or will be. The default is roster.json in the profile."`
 }
 
-func (c *memberInit) Run() error {
-	var seed [32]byte
-	rand.Read(seed[:])
-	_, err := profiles.Create(c.Profile, seed, cmp.Or(c.Genesis, "genesis.json"), cmp.Or(c.Roster, "roster.json"))
-	if err == nil {
-		fmt.Fprintf(os.Stderr, "Wrote %s. Back it up: without it the member cannot read its trades.\n", filepath.Join(c.Profile, "key"))
-	}
-	return err
-}
+func (c *memberInit) Run() error { return enroll.Init(c.Profile, c.Genesis, c.Roster, os.Stderr) }
 
 type memberReplaceKey struct{ profileFlag }
 
-func (c *memberReplaceKey) Run() error {
-	p, err := profiles.Load(c.Profile)
-	if err != nil {
-		return err
-	}
-	var seed [32]byte
-	rand.Read(seed[:])
-	if err := p.ReplaceKey(seed); err != nil {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "Wrote a new %s, and kept the old one in %s. Back up both, and have the new card admitted.\n",
-		filepath.Join(c.Profile, "key"), filepath.Join(c.Profile, "former"))
-	return nil
-}
+func (c *memberReplaceKey) Run() error { return enroll.ReplaceKey(c.Profile, os.Stderr) }
 
 type memberCard struct {
 	profileFlag
@@ -71,18 +46,7 @@ func (c *memberCard) Validate() error {
 	return nil
 }
 
-func (c *memberCard) Run() error {
-	p, err := profiles.Load(c.Profile)
-	if err != nil {
-		return err
-	}
-	g, err := genesis.Load(p.Genesis) // the card's proof holds for this ledger alone
-	if err != nil {
-		return err
-	}
-	_, err = os.Stdout.Write(config.JSON(member.SignCard(g.ID(), c.Name, p.Keys)))
-	return err
-}
+func (c *memberCard) Run() error { return enroll.Card(c.Profile, c.Name, os.Stdout) }
 
 type memberGrantKey struct{ profileFlag }
 

@@ -11,7 +11,7 @@ import os
 import sys
 from collections.abc import Iterator
 from contextlib import closing
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Literal, Optional, TypedDict, cast
@@ -114,9 +114,11 @@ def main(seller_url: str, seller_profile: str, buyer_name: str, buyer_url: str, 
     reading = seller.save(made + "reading-3", buyer_name, b"the meter stands at 1204 kWh")
     print(buyer.read(reading["id"]).decode())
 
+    # Delivery goes by the key's time too, so that a retry has the same terms.
+    start = datetime.strptime(made, "at:%Y-%m-%dT%H:%M:%S%z/").replace(minute=0, second=0) + timedelta(hours=3)
     proposal = Proposal(
         to=buyer_name, side="sell", amount_wh=5000, price_millionths_per_kwh=-1500,
-        start="2027-06-01T14:00:00+02:00", end="2027-06-01T14:15:00+02:00",
+        start=start.isoformat(), end=(start + timedelta(minutes=15)).isoformat(),
     )
     receipt = buyer.accept(made + "auction-10", seller.offer(made + "auction-10", proposal))
     for item in seller.inbox(after=reading["position"]):

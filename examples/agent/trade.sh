@@ -30,8 +30,9 @@ seller "/v1/trades?to=$buyer_name&wait=120" -H "$key/order-17" --data-binary '10
 buyer "/v1/trades/$(jq -r .id "$work/receipt")"
 echo
 
-jq -n --arg to "$buyer_name" '{to: $to, side: "sell", amount_wh: 42000, price_millionths_per_kwh: 72500,
-	start: "2027-06-01T12:00:00Z", end: "2027-06-01T12:15:00Z"}' >"$work/terms"
+# Delivery is in the next full hour. It goes by the key's time too, so that a retry has the same terms.
+jq -n --arg to "$buyer_name" --arg made "$(cat "$made_file")" '(($made | fromdate / 3600 | floor) + 1) as $hour
+	| {to: $to, side: "sell", amount_wh: 4200, price_millionths_per_kwh: 72500, start: ($hour * 3600 | todate), "end": ($hour * 3600 + 900 | todate)}' >"$work/terms"
 seller /v1/offers -H "$key/auction-9" --data-binary "@$work/terms" >"$work/offer"
 buyer '/v1/deals?wait=120' -H "$key/auction-9" --data-binary "@$work/offer" >"$work/receipt"
 

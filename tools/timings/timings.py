@@ -122,7 +122,8 @@ def agents() -> None:
         timed("lookup", "agent", lambda: author(f"trades/{trade}/receipt", None))
         disclosure = timed("prove", "agent", lambda: author(f"trades/{trade}/disclosure", None))
         timed("verify", "agent", lambda: reader("verify", disclosure))
-        offer = dict(to="m1", side="sell", amount_wh=5, price_millionths_per_kwh=7, start="2027-06-01T12:00:00Z", end="2027-06-01T13:00:00Z")
+        start, end = (time.strftime("%Y-%m-%dT%H:00:00Z", time.gmtime(time.time() + hours * 3600)) for hours in (1, 2))
+        offer = dict(to="m1", side="sell", amount_wh=5, price_millionths_per_kwh=7, start=start, end=end)
         timed("deal", "agent", lambda: reader("deals", author("offers", json.dumps(offer).encode())))
         assert len(timed("inbox", "agent", lambda: whole_inbox(party), 3).split()) == deals
 

@@ -10,20 +10,34 @@ import (
 	"slices"
 )
 
-// A Small is a program with a few flags and no commands. It does without kong, whose calls
+// A Small is a program with a few flags and commands. It does without kong, whose calls
 // by reflection keep the linker from dropping any method, and so make the agent 4 MB larger.
 type Small struct {
 	Name, Help string
-	Flags      map[string]func(value string) error // each takes up its flag's value, or refuses it
-	Required   []string
+	Default    SmallCommand
+	Commands   map[string]SmallCommand // by the first argument
 }
 
+// A SmallCommand is one thing that a Small does.
+type SmallCommand struct {
+	Flags    SmallFlags
+	Required []string
+	Run      func(context.Context) error
+}
+
+// SmallFlags gives each flag a function that takes up its value, or refuses it.
+type SmallFlags map[string]func(value string) error
+
 // Run is the function Run for a small program.
-func (s Small) Run(run func(context.Context) error) int {
+func (s Small) Run() int {
+	command, args := s.Default, os.Args[1:]
+	if len(args) > 0 && s.Commands[args[0]].Run != nil {
+		command, args = s.Commands[args[0]], args[1:]
+	}
 	flags := flag.NewFlagSet(s.Name, flag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	wantsVersion := flags.Bool("version", false, "")
-	switch err := s.parse(flags); {
+	switch err := command.parse(flags, args); {
 	case errors.Is(err, flag.ErrHelp):
 		fmt.Println(s.Help)
 		return success
@@ -35,12 +49,12 @@ func (s Small) Run(run func(context.Context) error) int {
 	}
 	ctx, stop := untilInterrupted()
 	defer stop()
-	return exitCode(s.Name, run(ctx), false)
+	return exitCode(s.Name, command.Run(ctx), false)
 }
 
-func (s Small) parse(flags *flag.FlagSet) error {
+func (c SmallCommand) parse(flags *flag.FlagSet, args []string) error {
 	var given []string
-	for name, set := range s.Flags {
+	for name, set := range c.Flags {
 		flags.Func(name, "", func(value string) error {
 			if value == "" || slices.Contains(given, name) {
 				return errors.New("it is empty, or given twice")
@@ -49,13 +63,13 @@ func (s Small) parse(flags *flag.FlagSet) error {
 			return set(value)
 		})
 	}
-	if err := flags.Parse(os.Args[1:]); err != nil {
+	if err := flags.Parse(args); err != nil {
 		return err
 	}
 	if flags.NArg() > 0 {
 		return fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	}
-	for _, name := range s.Required {
+	for _, name := range c.Required {
 		if !slices.Contains(given, name) {
 			return fmt.Errorf("--%s: is missing", name)
 		}

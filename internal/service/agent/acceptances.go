@@ -28,7 +28,11 @@ var errBeingAccepted = client.ErrReplayed.Errorf("another request is accepting t
 // accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
 func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	until := in.until()
-	request, err := acceptanceOf(a.member, in.RawBody, in.Key)
+	offer, err := deal.ParseOffer(in.RawBody)
+	if err != nil {
+		return nil, err
+	}
+	request, err := offer.Request(a.member, in.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +46,7 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	out, err := a.place(ctx, request, until)
+	out, err := a.placeWithinLimits(ctx, offer, request, until)
 	if err == nil && out.Replayed && key == "" {
 		receipt := out.Body.(*client.Receipt)
 		return nil, problemWith(receipt, deal.ErrAcceptedBefore(receipt))
@@ -50,12 +54,12 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	return out, err
 }
 
-func acceptanceOf(m *client.Member, offerJSON []byte, key string) (client.Request, error) {
-	offer, err := deal.ParseOffer(offerJSON)
-	if err != nil {
-		return client.Request{}, err
+// placeWithinLimits refuses no acceptance that is queued or saved already, as one from before a restore or from the command may be.
+func (a *Agent) placeWithinLimits(ctx context.Context, offer *deal.Offer, r client.Request, until time.Time) (*outcome, error) {
+	if refusal := a.commit(ctx, offer, false); refusal != nil && !a.waits(ctx, r.Reference) {
+		return a.lookUpOr(ctx, r, min(max(time.Until(until), leastLookup), callTimeout), refusal)
 	}
-	return offer.Request(m, key)
+	return a.place(ctx, r, until)
 }
 
 // claim returns the key under which a caller's acceptance is saved, unless another request has accepted the offer or is doing so.

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -51,6 +53,10 @@ type Agent struct {
 	watches  watches
 	unlock   func()
 
+	commitments commitments
+	tally       tally
+	officeCalls *semaphore.Weighted // see withOffice
+
 	accepting sync.Map // the key of each request that is accepting an offer now, by the offer's reference
 }
 
@@ -60,7 +66,7 @@ func Open(o Options) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{options: o, member: m, unlock: func() {}}
+	a := &Agent{options: o, member: m, unlock: func() {}, officeCalls: semaphore.NewWeighted(maxOfficeCalls)}
 	a.queue = newQueue(a, o.Log)
 	a.upgrader.log, a.upgrader.step = o.Log, a.upgrade
 	if err := a.openFiles(filepath.Join(o.Profile, stateFolder)); err != nil {
@@ -88,6 +94,12 @@ func (a *Agent) openFiles(dir string) error {
 	if err != nil {
 		return err
 	}
+	if _, err := loadLimits(a.options.Profile); err != nil {
+		return err
+	}
+	if err := a.commitments.open(filepath.Join(dir, "commitments"), a.options.Log); err != nil {
+		return err
+	}
 	return migrateQueue(context.Background(), dir, a.outbox)
 }
 
@@ -112,14 +124,15 @@ func (a *Agent) Close() {
 	a.unlock()
 }
 
-// Serve answers callers and drains the queue until the context ends. Callers that
-// are waiting for a receipt are then told that their trades are queued.
+// Serve answers callers and drains the queue until the context ends, or with ErrKeyReplaced.
+// Callers that are waiting for a receipt are then told that their trades are queued.
 func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { a.answers.keepErasing(ctx) })
+	background.Go(func() { a.keepReleasing(ctx) })
 	a.watches.ctx = ctx
 	defer a.watches.close()
 	a.upgrader.ctx = ctx
@@ -135,17 +148,20 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog: slog.NewLogLogger(a.options.Log.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	failed := make(chan error, 1)
+	failed, ended := make(chan error, 1), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
+	background.Go(func() { ended <- a.awaitNewKey(ctx) })
+	var why error
 	select {
 	case err := <-failed:
 		return err
-	case <-ctx.Done():
+	case why = <-ended:
+		cancel()
 	}
 	grace, endGrace := context.WithTimeout(context.Background(), time.Second)
 	defer endGrace()
 	_ = server.Shutdown(grace) // a caller that is cut off can repeat its request
-	return nil
+	return why
 }
 
 // resumeEvery is how often the agent looks for orders that other programs have left in the outbox.

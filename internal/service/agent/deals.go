@@ -11,7 +11,7 @@ import (
 	"tidewater.example/sealed/deal"
 )
 
-func (a *Agent) routeDeals(api huma.API) {
+func (a *Agent) routeDeals(api router) {
 	route(api, "POST /v1/offers", huma.Operation{
 		OperationID: "offer", Summary: "Sign an offer, to hand to the other party. It saves no terms", MaxBodyBytes: deal.MaxOffer,
 	}, unqueued(a, a.offer))
@@ -58,7 +58,11 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
 		terms: func() (deal.Terms, error) { return terms, nil },
 		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			return a.propose(ctx, in.Key, terms)
+			offer, err := a.propose(ctx, in.Key, terms)
+			if err != nil {
+				return nil, err
+			}
+			return offer, a.commit(ctx, offer, true)
 		},
 	})
 	return &reply[*deal.Offer]{offer}, err
@@ -79,6 +83,9 @@ func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*dea
 	now, _ := a.member.Clock()
 	trial.Expires = now.Add(deal.DefaultValidity)
 	if _, err := deal.Propose(ctx, a.member, trial); err != nil {
+		return nil, err
+	}
+	if _, err := a.checkLimits(&trial, true); err != nil {
 		return nil, err
 	}
 	var receipt *client.Receipt

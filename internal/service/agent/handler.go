@@ -37,11 +37,13 @@ const (
 
 func (a *Agent) handler() http.Handler {
 	mux := http.NewServeMux()
-	api := humago.New(mux, apiConfig())
+	api := router{humago.New(mux, apiConfig()), &a.tally}
 	a.routeTrades(api)
 	a.routeOutbox(api)
 	a.routeDeals(api)
 	a.routeReads(api)
+	a.routeMember(api)
+	a.routeHealth(api)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, errNotFound.Errorf("there is no operation %s %s; /openapi.json lists them", r.Method, r.URL.Path))
 	})
@@ -53,8 +55,9 @@ func (a *Agent) handler() http.Handler {
 			refuse(w, err)
 			return
 		}
-		// The outbox must be listed in an outage too, when all other calls hang.
-		if limiter := limiters[r.Method]; limiter != nil && r.URL.Path != outboxPath {
+		// These must answer in an outage too, when all other calls hang.
+		urgent := r.URL.Path == outboxPath || r.URL.Path == healthPath || r.URL.Path == metricsPath
+		if limiter := limiters[r.Method]; limiter != nil && !urgent {
 			places := placesOf(r)
 			if limiter.Acquire(r.Context(), places) != nil {
 				refuse(w, client.ErrUnavailable.Errorf("the agent is stopping, and did not take the request"))
@@ -121,7 +124,7 @@ func placesOf(r *http.Request) int64 {
 
 func apiConfig() huma.Config {
 	config := huma.DefaultConfig("sealed-agent", "1")
-	config.Info.Description = "One member's way to a sealed ledger. Every answer has been verified against genesis."
+	config.Info.Description = "One member's way to a sealed ledger. Every trade in an answer has been verified against genesis."
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil // the page would load scripts from elsewhere
 	config.RejectUnknownQueryParameters = true
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
@@ -169,15 +172,24 @@ func refuse(w http.ResponseWriter, err error) {
 // A reply is an answer of status 200.
 type reply[Body any] struct{ Body Body }
 
+// A router takes operations, and counts their answers.
+type router struct {
+	huma.API
+	tally *tally
+}
+
 // route registers an operation, given as "METHOD /path", and turns its errors into Problems.
-func route[In, Out any](api huma.API, pattern string, op huma.Operation, handle func(context.Context, *In) (*Out, error)) {
+func route[In, Out any](api router, pattern string, op huma.Operation, handle func(context.Context, *In) (*Out, error)) {
 	op.Method, op.Path, _ = strings.Cut(pattern, " ")
 	op.BodyReadTimeout = callTimeout
-	huma.Register(api, op, func(ctx context.Context, in *In) (*Out, error) {
+	huma.Register(api.API, op, func(ctx context.Context, in *In) (*Out, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
-			return nil, problemOf(err)
+			p := problemOf(err)
+			api.tally.note(op.OperationID, p.Code)
+			return nil, p
 		}
+		api.tally.note(op.OperationID, "ok")
 		return out, nil
 	})
 }

@@ -76,21 +76,19 @@ func (a *Agent) inbox(ctx context.Context, in *inboxInput) (*reply[InboxPage], e
 
 // listInbox answers for the ledger as it ends now, and rebuilds each trade through a gateway.
 func (a *Agent) listInbox(ctx context.Context, in *inboxInput) (*reply[InboxPage], error) {
-	o, err := office.Open(a.member, a.options.Profile)
-	if err != nil {
-		return nil, err
-	}
-	o.Wait = callTimeout / 2
 	page := InboxPage{Items: []*office.Item{}, Cursor: in.After}
-	o.OnGap = func(gap office.Gap) { page.Returned = gap.Returned }
-	for item, err := range o.Inbox(ctx, office.Query{After: in.After, Since: in.Since, Until: in.Until}) {
-		if err != nil {
-			return nil, err
+	err := a.withOffice(ctx, func(o *office.Client) error {
+		o.OnGap = func(gap office.Gap) { page.Returned = gap.Returned }
+		for item, err := range o.Inbox(ctx, office.Query{After: in.After, Since: in.Since, Until: in.Until}) {
+			if err != nil {
+				return err
+			}
+			page.add(item, in.Limit)
+			if page.More {
+				break
+			}
 		}
-		page.add(item, in.Limit)
-		if page.More {
-			break
-		}
-	}
-	return &reply[InboxPage]{page}, nil
+		return nil
+	})
+	return &reply[InboxPage]{page}, err
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -72,7 +73,7 @@ func (old *oldRequest) convert(m *client.Member) (client.Request, *client.Failur
 	request := client.Request{Reference: old.Key, To: old.To, Body: old.Body}
 	problem := old.Error
 	if old.Kind != kindTrade {
-		acceptance, err := acceptanceOf(m, old.Body, "") // every earlier build accepted under the offer's reference
+		acceptance, err := oldAcceptance(m, old.Body)
 		if err == nil {
 			request = acceptance
 		} else if old.State != stateFailed {
@@ -83,4 +84,12 @@ func (old *oldRequest) convert(m *client.Member) (client.Request, *client.Failur
 		return request, nil
 	}
 	return request, &client.Failure{Code: problem.Code, Message: problem.Message, Trade: problem.SavedAs}
+}
+
+func oldAcceptance(m *client.Member, offerJSON []byte) (client.Request, error) {
+	offer, err := deal.ParseOffer(offerJSON)
+	if err != nil {
+		return client.Request{}, err
+	}
+	return offer.Request(m, "") // every earlier build accepted under the offer's reference
 }

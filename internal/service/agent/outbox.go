@@ -40,7 +40,7 @@ type Outbox struct {
 	Entries []OutboxEntry `json:"entries" nullable:"false"`
 }
 
-func (a *Agent) routeOutbox(api huma.API) {
+func (a *Agent) routeOutbox(api router) {
 	route(api, "GET "+outboxPath, huma.Operation{
 		OperationID: "list-outbox", Summary: "List what is not saved yet, and what has failed while no caller waited",
 	}, a.listOutbox)

@@ -15,11 +15,12 @@ import (
 
 // The codes that the agent adds to the SDK's.
 const (
-	errBadToken client.Code = "bad_token"  // the caller lacks the agent's token
-	errNotFound client.Code = "not_found"  // no such operation, or no such entry in the outbox
-	errInDoubt  client.Code = "in_doubt"   // a withdrawal waits for the ledger
-	errTooLate  client.Code = "too_late"   // an order was saved before it could be withdrawn
-	errDamaged              = code.Damaged // also for one of the agent's own files
+	errBadToken  client.Code = "bad_token"  // the caller lacks the agent's token
+	errNotFound  client.Code = "not_found"  // no such operation, or no such entry in the outbox
+	errInDoubt   client.Code = "in_doubt"   // a withdrawal waits for the ledger
+	errTooLate   client.Code = "too_late"   // an order was saved before it could be withdrawn
+	errOverLimit client.Code = "over_limit" // a deal passes one of the profile's Limits
+	errDamaged               = code.Damaged // also for one of the agent's own files
 )
 
 // statuses gives each code's HTTP status. Any other is 503, since its cause lies with the ledger and may pass.
@@ -32,6 +33,7 @@ var statuses = map[client.Code]int{
 	code.Replayed:       http.StatusUnprocessableEntity, // the Idempotency-Key draft keeps 409 for "try again"
 	errInDoubt:          http.StatusConflict,
 	errTooLate:          http.StatusUnprocessableEntity,
+	errOverLimit:        http.StatusUnprocessableEntity,
 	code.Ended:          http.StatusGone,
 	code.LostKey:        http.StatusUnprocessableEntity,
 	code.TooEarly:       http.StatusUnprocessableEntity,
@@ -59,6 +61,7 @@ type Problem struct {
 	Code    client.Code `json:"code" doc:"The error's stable name."`
 	Message string      `json:"message" doc:"For people. It may change."`
 	SavedAs *client.ID  `json:"saved_as,omitempty" doc:"The trade that the key has on the ledger. An error that names one is final."`
+	Setting string      `json:"setting,omitempty" doc:"With over_limit: the setting of limits.toml that the deal passes."`
 }
 
 func (p *Problem) Error() string { return string(p.Code) + ": " + p.Message }

@@ -26,7 +26,7 @@ type Disclosure struct {
 	Ciphertext []byte  `json:"ciphertext"`
 }
 
-func (a *Agent) routeReads(api huma.API) {
+func (a *Agent) routeReads(api router) {
 	answering := func(content map[string]*huma.MediaType) map[string]*huma.Response {
 		return map[string]*huma.Response{"200": {Description: "OK", Content: content}}
 	}

@@ -53,7 +53,7 @@ func outcomes(api huma.API) map[string]*huma.Response {
 	}
 }
 
-func (a *Agent) routeTrades(api huma.API) {
+func (a *Agent) routeTrades(api router) {
 	route(api, "POST /v1/trades", huma.Operation{
 		OperationID: "save", Summary: "Save the body, of 1 to 65,536 bytes, as a trade", MaxBodyBytes: client.MaxBody, Responses: outcomes(api),
 	}, a.save)
@@ -70,7 +70,7 @@ type saveInput struct {
 func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
 	r := client.Request{Reference: in.Key, To: in.To, Body: in.RawBody}
 	if compression.MatchString(in.Encoding) {
-		return a.lookUpOr(ctx, r, client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", in.Encoding))
+		return a.lookUpOr(ctx, r, leastLookup, client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", in.Encoding))
 	}
 	return a.place(ctx, r, in.until())
 }
@@ -91,7 +91,7 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		entry, err := a.add(ctx, r)
 		behindWithdrawal := err != nil && entry.Withdrawal
 		if err != nil && !behindWithdrawal {
-			return a.lookUpOr(ctx, r, err)
+			return a.lookUpOr(ctx, r, leastLookup, err)
 		}
 		result := a.await(ctx, a.queue.track(entry), until)
 		switch {
@@ -167,7 +167,11 @@ func (a *Agent) stillQueued(entry client.Queued) (*outcome, error) {
 }
 
 func (a *Agent) lookUpRequest(ctx context.Context, r client.Request) (*client.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	return a.lookUpWithin(ctx, r, leastLookup)
+}
+
+func (a *Agent) lookUpWithin(ctx context.Context, r client.Request, wait time.Duration) (*client.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	var receipt *client.Receipt
 	err := a.upgrader.around(ctx, func() (err error) {
@@ -178,11 +182,11 @@ func (a *Agent) lookUpRequest(ctx context.Context, r client.Request) (*client.Re
 }
 
 // lookUpOr answers a request that cannot be queued. If its key has a trade already, that is the answer, and otherwise the refusal.
-func (a *Agent) lookUpOr(ctx context.Context, r client.Request, refusal error) (*outcome, error) {
+func (a *Agent) lookUpOr(ctx context.Context, r client.Request, wait time.Duration, refusal error) (*outcome, error) {
 	if errors.Is(refusal, client.ErrTooEarly) {
 		return nil, refusal
 	}
-	receipt, err := a.lookUpRequest(ctx, r)
+	receipt, err := a.lookUpWithin(ctx, r, wait)
 	if receipt == nil {
 		return nil, refusal
 	}

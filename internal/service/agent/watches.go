@@ -230,6 +230,16 @@ func (s *watches) isFull(w *watch) bool {
 	return w.feed.full()
 }
 
+// survey counts the open watches, and returns the outage of the one that was used last, if it has any.
+func (s *watches) survey() (open int, outage error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.open) > 0 {
+		outage = s.open[len(s.open)-1].feed.latest.Outage
+	}
+	return len(s.open), outage
+}
+
 // heard returns the terms of the deal in a trade, if a watch still holds that.
 func (s *watches) heard(id client.ID) (terms *deal.Terms) {
 	s.mu.Lock()

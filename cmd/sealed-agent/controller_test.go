@@ -1,0 +1,184 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/service/agent"
+	"tidewater.example/sealed/office"
+)
+
+func termsOf(wh int, to, more string) string {
+	return strings.Replace(terms(to, more), `"amount_wh": 7`, fmt.Sprint(`"amount_wh": `, wh), 1)
+}
+
+func (p *process) setLimits(content string) {
+	must(p.t, os.WriteFile(filepath.Join(p.profile, agent.LimitsFile), []byte(content), 0o600))
+}
+
+func (p *process) passes(setting, request, key, body string) {
+	p.t.Helper()
+	if problem := p.refuses(422, "over_limit", request, key, body); problem.Setting != setting {
+		p.t.Errorf("the refusal names %q, not %s", problem.Setting, setting)
+	}
+}
+
+func (p *process) fate(offer string) agent.Fate {
+	p.t.Helper()
+	return decode[agent.Fate](p.t, p.call(200, fmt.Sprint("GET /v1/offers/", decode[deal.Offer](p.t, offer).Deal), "", ""))
+}
+
+func waitUntil(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 3*time.Minute {
+			t.Fatal("gave up waiting until ", what)
+		}
+	}
+}
+
+func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
+	t.Run("limits", func(t *testing.T) { keepWithinLimits(t, c) })
+	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c) })
+}
+
+func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
+	maker, taker, stranger := start(t, c.ProfileDir("m0")), start(t, c.ProfileDir("m1")), start(t, c.ProfileDir("m2"))
+	maker.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), `{"to": "m1", "side": "sell", "amount_wh": 1000000000,
+		"price_millionths_per_kwh": 1000000000, "start": "2020-01-01T00:00:00Z", "end": "2020-01-01T00:01:00Z"}`)
+
+	// Offers count from when they are signed, and across a kill, until they lapse.
+	var brief string
+	waitUntil(t, "an offer is signed before it expires", func() bool {
+		r, err := maker.try("POST /v1/offers", client.NewKey(), termsOf(4000, "m1", fmt.Sprintf(`, "expires": %q`, time.Now().Add(2*time.Second).Format(time.RFC3339))))
+		brief = string(r.body)
+		return err == nil && r.status == 200
+	})
+	key := client.NewKey()
+	first := maker.call(200, "POST /v1/offers", key, termsOf(6000, "m1", ""))
+	maker.kill()
+	maker = start(t, maker.profile)
+	maker.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(4001, "m1", ""))
+	waitUntil(t, "the offer has lapsed", func() bool { return maker.fate(brief).State == office.OfferLapsed })
+	second := maker.call(200, "POST /v1/offers", client.NewKey(), termsOf(4000, "m1", ""))
+	if fate := maker.fate(first); fate.State != office.OfferOpen || !fate.Expires.Equal(decode[deal.Offer](t, first).Expires) {
+		t.Errorf("before its acceptance the offer is %+v", fate)
+	}
+
+	// The taker has limits of its own, and no later one refuses a repeat, even once the agent's folder is lost.
+	taker.setLimits("max_wh_per_quarter = 9999")
+	accepted := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals?wait=300", "first", first))
+	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=300", "second", second)
+	for _, p := range []*process{maker, taker} {
+		p.setLimits("max_wh_per_quarter = 1")
+		if fate := p.fate(first); fate.State != office.OfferAccepted || fate.Trade.ID != accepted.ID || fate.Trade.Deal.AmountWh != 6000 {
+			t.Errorf("after its acceptance the offer is %+v", fate)
+		}
+	}
+	maker.call(200, "POST /v1/offers", key, termsOf(6000, "m1", ""))
+	taker.call(200, "POST /v1/deals?wait=300", "first", first)
+	if fate := stranger.fate(first); fate.Trade != nil || fate.State != office.OfferOpen {
+		t.Errorf("a stranger learns %+v", fate)
+	}
+
+	// A deal that has ended leaves room.
+	taker.setLimits("max_wh_per_quarter = 9999")
+	taker.call(200, "POST /v1/deals?wait=300", "", maker.call(200, fmt.Sprint("POST /v1/trades/", accepted.ID, "/cancellation"), "", ""))
+	if fate := maker.fate(first); fate.State != office.OfferEnded || fate.Trade.EndedBy <= accepted.Position {
+		t.Errorf("after its cancellation the offer is %+v", fate)
+	}
+	saved := taker.call(200, "POST /v1/deals?wait=300", "second", second)
+
+	taker.kill()
+	must(t, os.RemoveAll(filepath.Join(taker.profile, "agent")))
+	taker.setLimits("max_wh_per_quarter = 1")
+	taker = start(t, taker.profile)
+	if again := taker.call(200, "POST /v1/deals?wait=300", "second", second); decode[agent.Receipt](t, again).ID != decode[agent.Receipt](t, saved).ID {
+		t.Error("after a restore the repeat gets another trade")
+	}
+	maker.call(200, "GET /v1/health?probe=true", "", "")
+}
+
+func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {
+	profile := filepath.Join(t.TempDir(), "house")
+	run := func(args ...string) []byte {
+		t.Helper()
+		out, err := exec.Command("sealed-agent", append(args, "--profile", profile)...).Output()
+		must(t, err)
+		return out
+	}
+	admit := func(act string) client.PublicKey {
+		t.Helper()
+		card := filepath.Join(t.TempDir(), "card")
+		must(t, os.WriteFile(card, run("card", "--name", "house"), 0o600))
+		ledger, proposal := []string{"--genesis", c.GenesisPath(), "--roster", c.RosterPath()}, card+".json"
+		for _, step := range [][]string{
+			{"propose", act, "--out", proposal, card},
+			{"sign", "--key", filepath.Join(c.Dir, "authority", "key0"), proposal},
+			{"sign", "--key", filepath.Join(c.Dir, "authority", "key1"), proposal},
+			{"apply", proposal},
+		} {
+			if out, err := exec.Command(c.Command[0], slices.Concat([]string{"authority"}, step, ledger)...).CombinedOutput(); err != nil {
+				t.Fatalf("%v: %v: %s", step, err, out)
+			}
+		}
+		return decode[struct{ Sign client.PublicKey }](t, string(run("card", "--name", "house"))).Sign
+	}
+	run("init", "--genesis", c.GenesisPath(), "--roster", c.RosterPath())
+	first := admit("admit-member")
+	p := start(t, profile)
+	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "as a newcomer")
+	run("replace-key")
+	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "before the decree")
+	second := admit("replace-key")
+	waitUntil(t, "the agent has the new key", func() bool {
+		r, err := p.try("GET /v1/member", "", "")
+		return err == nil && r.status == 200 && decode[agent.Member](t, string(r.body)).Key == second
+	})
+	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "after the decree")
+	if name := decode[agent.Member](t, p.call(200, "GET /v1/member", "", "")).Name; name != "house" || first == second {
+		t.Errorf("the member is called %q, and its keys were %v and %v", name, first, second)
+	}
+}
+
+func TestHealthAndMetricsShowAnOutage(t *testing.T) {
+	t.Parallel()
+	p := start(t, layOut(t, devnet.Options{Dealers: 4}).ProfileDir("m0"))
+	value := func(name string) float64 {
+		t.Helper()
+		parser := expfmt.NewTextParser(model.LegacyValidation)
+		families, err := parser.TextToMetricFamilies(strings.NewReader(p.call(200, "GET /metrics", "", "")))
+		must(t, err)
+		return families["sealed_agent_"+name].GetMetric()[0].GetGauge().GetValue()
+	}
+	p.call(200, "GET /v1/health", "", "")
+	p.setLimits("max_price = cheap")
+	p.refuses(500, "bad_config", "GET /v1/health", "", "")
+	p.refuses(500, "bad_config", "POST /v1/offers", client.NewKey(), terms("m1", ""))
+	p.setLimits("")
+	p.call(200, "POST /v1/offers", client.NewKey(), terms("m1", ""))
+	p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(9994, "m1", ""))
+	if value("healthy") != 1 || value("commitments") != 1 {
+		t.Errorf("the metrics are:\n%s", p.call(200, "GET /metrics", "", ""))
+	}
+	p.call(202, "POST /v1/trades?to=m1&wait=0", client.NewKey(), "x")
+	waitUntil(t, "an attempt has failed", func() bool { return value("healthy") == 0 })
+	p.refuses(503, "unavailable", "GET /v1/health", "", "")
+	if metrics := p.call(200, "GET /metrics", "", ""); value("queued") != 1 || !strings.Contains(metrics, `{operation="offer",code="over_limit"} 1`) {
+		t.Errorf("the metrics are:\n%s", metrics)
+	}
+}

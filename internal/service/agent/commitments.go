@@ -1,0 +1,252 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/bits"
+	"os"
+	"sync"
+	"time"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/office"
+)
+
+const quarter = 15 * time.Minute
+
+// A commitment is energy that the member may have to deliver or take, because the agent has signed or accepted an offer.
+// Its file in agent/commitments is durable before the offer or the acceptance leaves the agent.
+type commitment struct {
+	Deal     deal.ID   `json:"deal"`
+	Sells    bool      `json:"sells"`
+	Wh       uint64    `json:"wh"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+	Deadline time.Time `json:"deadline"`
+}
+
+func commitmentOf(o *deal.Offer, member string) commitment {
+	return commitment{o.Deal, o.Seller == member, o.AmountWh, o.Start, o.End, o.Expires}
+}
+
+// whIn returns the Wh that fall in the quarter of an hour from a time, rounded up.
+func (c commitment) whIn(start time.Time) int64 {
+	seconds := min(c.End.Unix(), start.Add(quarter).Unix()) - max(c.Start.Unix(), start.Unix())
+	if seconds <= 0 {
+		return 0
+	}
+	high, low := bits.Mul64(c.Wh, uint64(seconds))
+	wh, rest := bits.Div64(high, low, uint64(c.End.Unix()-c.Start.Unix()))
+	return int64(wh + min(rest, 1))
+}
+
+// sharesQuarterWith reports whether two commitments are on one side, and both deliver in some quarter of an hour.
+func (c commitment) sharesQuarterWith(other commitment) bool {
+	return c.Sells == other.Sells && c.Start.Truncate(quarter).Before(other.End) && other.Start.Truncate(quarter).Before(c.End)
+}
+
+// A load is the energy of the quarter of an hour from a time.
+type load struct {
+	start time.Time
+	wh    int64
+}
+
+// fullestQuarter returns that quarter of a commitment's delivery in which it and the others deliver the most.
+// The sum can only rise in the quarter in which a delivery starts, or in the next, so no other is looked at.
+func fullestQuarter(c commitment, others []commitment) (fullest load) {
+	all, seen := append([]commitment{c}, others...), make(map[int64]bool)
+	for _, rising := range all {
+		first := rising.Start.Truncate(quarter)
+		for _, start := range []time.Time{first, first.Add(quarter)} {
+			if seen[start.Unix()] || c.whIn(start) == 0 {
+				continue
+			}
+			seen[start.Unix()] = true
+			here := load{start: start}
+			for _, each := range all {
+				here.wh += each.whIn(start)
+			}
+			if here.wh > fullest.wh {
+				fullest = here
+			}
+		}
+	}
+	return fullest
+}
+
+// commitments keeps the member within max_wh_per_quarter, however many deals its controller makes.
+type commitments struct {
+	records
+	writing namedLocks // by a deal, so that whoever finds one in held knows it to be durable
+
+	mu   sync.Mutex
+	held map[deal.ID]commitment
+}
+
+// open counts a damaged file as lost. That can let one more deal through, where a refusal would stop them all.
+func (s *commitments) open(dir string, log *slog.Logger) (err error) {
+	s.held = make(map[deal.ID]commitment)
+	s.records, err = openRecords(dir)
+	if err != nil {
+		return err
+	}
+	names, err := s.names()
+	for i := 0; err == nil && i < len(names); i++ {
+		var c commitment
+		err = s.read(names[i], &c)
+		if errors.Is(err, errDamaged) {
+			log.Warn("one deal no longer counts towards max_wh_per_quarter, because its record is damaged", "file", s.path(names[i]))
+			err = os.Remove(s.path(names[i]))
+		} else if err == nil {
+			s.held[c.Deal] = c
+		}
+	}
+	return err
+}
+
+func (s *commitments) count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.held)
+}
+
+func (s *commitments) has(id deal.ID) bool {
+	defer s.writing.lock(id.String())()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, has := s.held[id]
+	return has
+}
+
+// add records a commitment, unless that would pass the limit. It then also returns those that stand in the way.
+func (s *commitments) add(c commitment, limit int64) (rivals []commitment, err error) {
+	defer s.writing.lock(c.Deal.String())()
+	isNew, rivals, err := s.reserve(c, limit)
+	if !isNew {
+		return rivals, err
+	}
+	err = s.replace(fingerprint(c.Deal), c)
+	if err != nil {
+		s.forget(c.Deal)
+	}
+	return nil, err
+}
+
+func (s *commitments) reserve(c commitment, limit int64) (isNew bool, rivals []commitment, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, has := s.held[c.Deal]; has {
+		return false, nil, nil
+	}
+	for _, other := range s.held {
+		if c.sharesQuarterWith(other) {
+			rivals = append(rivals, other)
+		}
+	}
+	if fullest := fullestQuarter(c, rivals); fullest.wh > limit {
+		side := map[bool]string{true: "sell", false: "buy"}[c.Sells]
+		return false, rivals, overLimit("max_wh_per_quarter", limit, "with its other deals and open offers the member would %s %d Wh in the quarter of an hour from %s",
+			side, fullest.wh, fullest.start.UTC().Format(time.RFC3339))
+	}
+	s.held[c.Deal] = c
+	return true, nil, nil
+}
+
+func (s *commitments) forget(id deal.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.held, id)
+}
+
+func (s *commitments) release(id deal.ID) {
+	defer s.writing.lock(id.String())()
+	s.forget(id)
+	_ = os.Remove(s.path(fingerprint(id))) // a file that stays is released again after a restart
+}
+
+// releaseBefore drops the commitments whose delivery ended before a time, and with which no new deal may overlap.
+func (s *commitments) releaseBefore(t time.Time) {
+	var over []deal.ID
+	s.mu.Lock()
+	for id, c := range s.held {
+		if c.End.Before(t) {
+			over = append(over, id)
+		}
+	}
+	s.mu.Unlock()
+	for _, id := range over {
+		s.release(id)
+	}
+}
+
+// commit holds an offer of a deal against the profile's limits, and counts it from then on. One that counts already passes,
+// so that a repeat is never refused for the time that has gone by, or for a limit that was lowered.
+func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) error {
+	if o.Kind != deal.KindDeal || a.commitments.has(o.Deal) {
+		return nil
+	}
+	limits, err := a.checkLimits(&o.Terms, signsOffer)
+	if err != nil {
+		return err
+	}
+	c := commitmentOf(o, o.Taker())
+	if signsOffer {
+		c = commitmentOf(o, o.Maker)
+	}
+	rivals, refusal := a.commitments.add(c, limits.MaxWhPerQuarter)
+	if rivals == nil {
+		return refusal
+	}
+	if err := a.releaseLapsed(ctx, rivals); err != nil {
+		p := problemOf(refusal)
+		p.Message += ". Some of them may have lapsed or ended, which could not be learned (" + err.Error() + ")"
+		return p
+	}
+	_, err = a.commitments.add(c, limits.MaxWhPerQuarter)
+	return err
+}
+
+func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) {
+	limits, err := loadLimits(a.options.Profile)
+	if err != nil {
+		return limits, err
+	}
+	now, _ := a.member.Clock()
+	return limits, limits.check(terms, signsOffer, now)
+}
+
+// releaseLapsed asks the office about some commitments, and drops those that can never be owed.
+// It runs only when the limit is reached, so a member within its limits makes no call for them.
+func (a *Agent) releaseLapsed(ctx context.Context, held []commitment) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	offers := make([]office.Offered, len(held))
+	for i, c := range held {
+		offers[i] = office.Offered{Deal: c.Deal, Deadline: c.Deadline}
+	}
+	return a.withOffice(ctx, func(o *office.Client) error {
+		fates, err := o.Fates(ctx, offers...)
+		for i, fate := range fates {
+			if fate.State == office.OfferLapsed || fate.State == office.OfferEnded {
+				a.commitments.release(held[i].Deal)
+			}
+		}
+		return err
+	})
+}
+
+// keepReleasing drops old commitments each hour, until the context ends.
+func (a *Agent) keepReleasing(ctx context.Context) {
+	for {
+		if limits, err := loadLimits(a.options.Profile); err == nil {
+			now, _ := a.member.Clock()
+			a.commitments.releaseBefore(now.Add(-time.Duration(limits.MaxDaysPast+1) * day))
+		}
+		select {
+		case <-time.After(time.Hour):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

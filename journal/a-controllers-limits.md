@@ -1,0 +1,51 @@
+# A controller on the agent alone, and its limits
+
+## The problem
+
+A trial of 0.3.0 from its documents found three things. Two ordinary members made a deal for 1 GWh in one minute of 2020, worth a billion, and the office billed it.
+The release for 32-bit ARM has only the agent, which could not make a key or a card. And a controller could learn neither its own name nor what had become of an offer.
+
+## Where the limits are judged
+
+| Option | Why not, or why |
+|---|---|
+| In the verdict, so that a deal past a limit binds nobody | Every reader would need each member's limits as of each position, which is a new registry on the ledger. A verdict would also stop depending on its trade alone. |
+| At the office | The parties would hold a receipt for a deal that is silently not billed. |
+| In the agent, before it signs (chosen) | It costs the ledger nothing, and stops a slip in units and a stolen token. It does not stop a stolen key. |
+
+The limits have a file of their own. Earlier builds refuse a `profile.toml` with a setting that they do not know, and a profile is shared with the command.
+
+## Energy is limited over all deals together
+
+The first design held each deal against the limit by itself, which needs no state. But a controller in a loop, or a thief, makes a thousand deals of 10 kWh as easily as one of 10 MWh.
+
+| Where the sum could come from | Cost | |
+|---|---|---|
+| The office's statement for the member | A call for each offer, and no offer in an outage. It knows nothing of open offers. | No |
+| The records of offers in `agent/keys` | They exist, but their terms are erased at the expiry, and acceptances under dated keys have none. | No |
+| A file for each commitment | One more synced file for each offer and acceptance, removed three days after the delivery. | Chosen |
+
+A commitment's file has the amount and the times, and neither the price nor the counterparty. A market-maker pays that file too. It was not measured apart.
+
+An offer that lapses must stop counting, or a house that offered its surplus in vain could not offer it again. Following the inbox for that would hold a watch open in every agent.
+Instead nothing is released until a new deal would be refused. The agent then asks the office about the commitments in the way, 48 in a call. A member within its limits makes no call.
+
+A repeat must not be refused because time has passed or a limit was lowered, since its caller would take a deal that stands for one that failed. So a deal that counts already passes, and before an
+acceptance is refused its key is looked up on the ledger, for the agent that was restored without its folder.
+
+## An offer's fate
+
+The inbox could say it only to a caller that had followed it from before the offer was made. The agent does not know that position, since signing an offer makes no call, and a guess from the
+longest life of an offer would say `lapsed` of an accepted offer once that limit had been lowered. The office has a unique index by deal, so it got a call that uses it. A deal's ID begins with its
+expiry, so the agent needs no record of the offer. The accepting trade is then fetched by a short watch, because a read would show a gateway whose it is.
+
+That no trade accepts a deal rests on the one index. Statements prove absence by the sums of whole lists, which this call does not.
+
+## Replacing the key
+
+An agent used to need a restart, and could not trade from then until the holders had signed. It now keeps the key that it started with, looks at the profile every 5 s, and asks for the roster in force
+only while the profile has another key. There is no HTTP operation for it, since whoever had the token could then lock the owner out.
+
+## What went wrong on the way
+
+Wrapping Huma's API in a type that counts answers hid the configuration that Huma finds by a type assertion, and unknown parameters were taken again. `TestBadRequestsAreRefusedWithNoLedger` caught it.
