@@ -224,3 +224,24 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has fallen behind the ledger, and gives no statement or inbox. Its log says why.", runbook: Office}
+      - alert: SealedOfficeCutOff
+        # An office that cannot reach the ledger never learns that it is behind.
+        expr: sealed_office_unconfirmed_seconds > 300
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has not reached a quorum of dealers for five minutes, so its members hear of no trade.", runbook: Office}
+      - alert: SealedOfficeFailing
+        # The other codes are the callers' own mistakes.
+        expr: sum by (job, instance) (rate(sealed_office_calls_total{code=~"unavailable|internal|damaged"}[10m])) > 0.1 * sum by (job, instance) (rate(sealed_office_calls_total[10m]))
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} fails over a tenth of its calls. Its log says why.", runbook: Office}
+      - alert: SealedOfficeLacksTrades
+        expr: sealed_office_lacking_trades > min_over_time(sealed_office_lacking_trades[1d])
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lacks trades that were written off, so its statements may be short.", runbook: Office}
+      - alert: SealedOfficeDiskFilling
+        expr: predict_linear(sealed_office_disk_free_bytes[1d], 14 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within two weeks.", runbook: Office}

@@ -489,6 +489,28 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{instance="stuck"}', value: 1}]
 
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_office_unconfirmed_seconds{instance="cut-off"}', values: 0+60x120}
+      - {series: 'sealed_office_unconfirmed_seconds{instance="sound"}', values: 2x120}
+      - {series: 'sealed_office_calls_total{instance="failing",call="inbox",code="ok"}', values: 0+8x120}
+      - {series: 'sealed_office_calls_total{instance="failing",call="inbox",code="unavailable"}', values: 0+2x120}
+      - {series: 'sealed_office_calls_total{instance="sound",call="inbox",code="ok"}', values: 0+50x120}
+      - {series: 'sealed_office_calls_total{instance="sound",call="inbox",code="unavailable"}', values: 0+1x120}
+      - {series: 'sealed_office_calls_total{instance="sound",call="statement",code="not_authorized"}', values: 0+50x120}
+      - {series: 'sealed_office_lacking_trades{instance="short"}', values: 3x60 5x60}
+      - {series: 'sealed_office_lacking_trades{instance="sound"}', values: 5x60 3x60}
+      - {series: 'sealed_office_disk_free_bytes{instance="filling"}', values: 1000000-1000x120}
+      - {series: 'sealed_office_disk_free_bytes{instance="sound"}', values: 1000000-1x120}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="SealedOfficeCutOff",instance="cut-off"}', value: 1}
+          - {labels: '{alertname="SealedOfficeFailing",instance="failing"}', value: 1}
+          - {labels: '{alertname="SealedOfficeLacksTrades",instance="short"}', value: 1}
+          - {labels: '{alertname="SealedOfficeDiskFilling",instance="filling"}', value: 1}
+
   # The tests' clock begins at 0, and a day has 86,400 seconds.
   - interval: 1m
     input_series:

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/office"
 )
 
 func TestExampleConfigsLoad(t *testing.T) {
@@ -47,6 +48,7 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 	defer member.Close()
 	_, err = member.Submit(t.Context(), member.Address(), []byte("trade"))
 	check(t, err)
+	callOffice(t, cluster, member)
 	node := cluster.Remote(cluster.Nodes()[0])
 	node.Network.Call(t.Context(), node.Addr, remote.Status, []byte("junk"))
 
@@ -74,7 +76,7 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 		}
 	}
 	guide := readFile(t, "../../docs/monitoring.md")
-	for _, metric := range regexp.MustCompile(`# HELP sealed_(?:node|gateway|peer|archive)_(\w+)`).FindAllStringSubmatch(served, -1) {
+	for _, metric := range regexp.MustCompile(`# HELP sealed_(?:node|gateway|peer|archive|office)_(\w+)`).FindAllStringSubmatch(served, -1) {
 		if !regexp.MustCompile("`" + metric[1] + "[`{]").MatchString(guide) {
 			t.Fatalf("docs/monitoring.md leaves out %s", metric[0])
 		}
@@ -90,6 +92,15 @@ func TestAlertsUseRealMetrics(t *testing.T) {
 			t.Errorf("the runbook has no section %q", section[1])
 		}
 	}
+}
+
+// callOffice has the office count a call.
+func callOffice(t *testing.T, c *devnet.Cluster, m *client.Member) {
+	check(t, c.WaitOffices(t.Context()))
+	o, err := office.Open(m, c.ProfileDir("m0"))
+	check(t, err)
+	_, err = o.Fates(t.Context(), office.Offered{})
+	check(t, err)
 }
 
 // node_exporter cannot enter the unit's state folder, so only the node itself can measure that volume.

@@ -136,6 +136,7 @@ func TestPrometheusAnswersEveryQueryOfTheDashboardAndTheRules(t *testing.T) {
 	member, err := client.Open(cluster.ProfileDir("m0"))
 	check(t, err)
 	defer member.Close()
+	callOffice(t, cluster, member)
 	var trading sync.WaitGroup
 	defer trading.Wait()
 	ctx, stop := context.WithCancel(t.Context())

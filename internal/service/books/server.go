@@ -54,6 +54,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 		return tasks.Wait()
 	}
 	s := newServer(ctx, m.WithTimeout(readTimeout), b, log)
+	s.metrics = newMetrics(w, s.tips)
 	mux := http.NewServeMux()
 	mux.Handle("POST "+officeapi.InboxPath, handle(s, s.inbox))
 	mux.Handle("POST "+officeapi.StatementPath, handle(s, billing(s, b.Statement)))
@@ -78,6 +79,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
 	tasks.Go(func() error { return b.keepTotals(ctx, log) })
+	tasks.Go(func() error { return s.countLacking(ctx) })
 	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()
 }
@@ -123,6 +125,7 @@ type server struct {
 	books   *Books
 	log     *slog.Logger
 	tips    *tips
+	metrics *metrics
 	grants  *fresh[[]client.Grant]
 	retries chan chan struct{} // see retryLost
 
@@ -146,6 +149,7 @@ type method[Query, Item, End any] func(ctx context.Context, caller client.Card, 
 func handle[Query, Item, End any](s *server, answer method[Query, Item, End]) http.HandlerFunc {
 	type frame = officeapi.Frame[Item, End]
 	return func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
 		request, err := decodeRequest[Query](r)
 		out := newAnswerWriter(w, s.books.answering)
 		defer out.close()
@@ -153,6 +157,7 @@ func handle[Query, Item, End any](s *server, answer method[Query, Item, End]) ht
 		if err == nil {
 			end, err = admit(s, r, request, answer, func(item *Item) error { return out.write(frame{Item: item}) })
 		}
+		s.metrics.noteCall(r.Context(), r.URL.Path, began, err)
 		if refusal, ok := errors.AsType[*code.Error](err); ok {
 			out.write(frame{Code: refusal.Code, Message: refusal.Message})
 		} else if err == nil {
