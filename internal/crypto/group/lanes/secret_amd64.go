@@ -144,6 +144,9 @@ func NewTables(count int, at func(i int) *Point) Tables {
 
 // fillCombs builds combs whose teeth are so many doublings of p apart. It spoils p.
 func fillCombs(out [][8]affine, p *point, apart int) {
+	// All the entries share one inversion, which would otherwise be three quarters of the work.
+	var denominators [combs * 8]struct{ z, before element }
+	product := one
 	for c := range out {
 		var teeth [4]addend
 		for k := range teeth {
@@ -151,27 +154,37 @@ func fillCombs(out [][8]affine, p *point, apart int) {
 			double(p, apart)
 		}
 		for index := range out[c] {
-			out[c][index].setSum(&teeth, 8|index)
+			var q addend
+			q.setSum(&teeth, 8|index)
+			out[c][index] = q.affine
+			d := &denominators[8*c+index]
+			d.z, d.before = q.z, product
+			mul(&product, &product, &q.z)
 		}
+	}
+	var rest, inverse element
+	invert(&rest, &product)
+	for i := 8*len(out) - 1; i >= 0; i-- {
+		a, d := &out[i/8][i%8], &denominators[i]
+		mul(&inverse, &rest, &d.before)
+		mul(&rest, &rest, &d.z)
+		mul(&a.sum, &a.sum, &inverse)
+		mul(&a.diff, &a.diff, &inverse)
+		mul(&a.t, &a.t, &inverse)
 	}
 }
 
 // setSum adds the teeth whose bit is set in plus, and subtracts the others.
-func (a *affine) setSum(teeth *[4]addend, plus int) {
+func (q *addend) setSum(teeth *[4]addend, plus int) {
 	sum := identity
-	for k, q := range teeth {
+	for k, tooth := range teeth {
 		if plus>>k&1 == 0 {
-			q.sum, q.diff = q.diff, q.sum
-			sub(&q.t, &zero, &q.t)
+			tooth.sum, tooth.diff = tooth.diff, tooth.sum
+			sub(&tooth.t, &zero, &tooth.t)
 		}
-		addPoint(&sum, &q, 0)
+		addPoint(&sum, &tooth, 0)
 	}
-	var q addend
 	q.set(&sum)
-	invert(&q.z, &q.z)
-	mul(&a.sum, &q.sum, &q.z)
-	mul(&a.diff, &q.diff, &q.z)
-	mul(&a.t, &q.t, &q.z)
 }
 
 // MulTables sets out[i] to the encoding of s times the i-th base.
