@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 )
 
+// generator has the tables by which trades are found and opened. They are not those by which trades are made, so a fault in either shows.
 var generator = sync.OnceValue(func() *group.Base {
 	return group.NewBase(new(group.Point).BaseMul(new(group.ScalarOf(1))))
 })

@@ -285,6 +285,22 @@ func benchmarkTrade(b *testing.B, w *sharetest.World) {
 	run("redo", func() { share.Redo(w.Scope, m, &d.Trade, split.Ciphertext) })
 	run("open", func() { w.Opener.BySecret(w.Scope, m, &d.Secret, split.Ciphertext) })
 	shared := sharetest.Times(w.VaultSecret, m.R)
+	attempts := []share.Attempt{{Commitment: m, Ciphertext: split.Ciphertext, Shared: shared}}
+	w.Opener.OpenEach(w.Scope, attempts)
+	advice := attempts[0].Advice()
+	run("pushed", func() {
+		attempts := w.Counterparty.TakeAdvice([]share.Commitment{*m}, []share.Advice{advice})
+		attempts[0].Ciphertext = split.Ciphertext
+		w.Opener.OpenEach(w.Scope, attempts)
+		if attempts[0].Err != nil {
+			b.Fatal(attempts[0].Err)
+		}
+	})
+	run("first open", func() {
+		opener, _ := share.NewOpener(w.Vault, w.Audit)
+		opener.BySecret(w.Scope, m, &d.Secret, split.Ciphertext)
+	})
+	run("tables", func() { share.NewSplitter(w.Scope, w.Vault, w.Audit, w.Delivery) })
 	run("open256", func() {
 		w.Opener.OpenEach(w.Scope, slices.Repeat([]share.Attempt{{Commitment: m, Ciphertext: split.Ciphertext, Shared: shared}}, 256))
 	})
