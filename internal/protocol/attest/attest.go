@@ -163,16 +163,25 @@ func (p *AbsenceProof) Verify(v *ledger.Verifier, id share.ID, challenge digest.
 	}
 	signed := DenialDigest(v.Ledger(), p.Epoch, id, challenge)
 	var signers quorum.Seats
-	for _, d := range p.Denials {
-		if d.Seat >= len(dealers.Seats) || !dealers.Seats[d.Seat].Signing.Verify(signed, d.Signature) {
-			return code.BadReceipt.Errorf("seat %d did not deny the trade", d.Seat)
+	signatures := sign.NewBatch(len(p.Denials))
+	for i, d := range p.Denials {
+		if d.Seat >= len(dealers.Seats) {
+			return p.falseDenial(i)
 		}
+		signatures.Add(dealers.Seats[d.Seat].Signing, signed[:], d.Signature)
 		signers.Add(d.Seat)
+	}
+	if all, each := signatures.Verify(); !all {
+		return p.falseDenial(slices.Index(each, false))
 	}
 	if signers.Len() < dealers.Size().Quorum() {
 		return code.BadReceipt.Errorf("only %d dealers deny the trade", signers.Len())
 	}
 	return nil
+}
+
+func (p *AbsenceProof) falseDenial(i int) error {
+	return code.BadReceipt.Errorf("seat %d did not deny the trade", p.Denials[i].Seat)
 }
 
 func (in *Inclusion) Code(c *wire.Codec) {
