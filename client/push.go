@@ -93,6 +93,7 @@ type PushReader struct {
 // NewPushReader returns a reader of the trades after a position. Its chain begins with a summary that Trusted has returned
 // there. If that is zero, it begins with the Ledger's latest committee, unless trades after the position may be older than that.
 func (m *Member) NewPushReader(after uint64, trusted committee.Summary) *PushReader {
+	m.own.expectPushes()
 	latest := m.ledger.verifier.LatestProven().Proof
 	if trusted.Epoch == 0 && latest != nil && latest.Last().Header.End()-1 <= after {
 		trusted = latest.Last().Next
@@ -214,10 +215,10 @@ func (r *PushReader) vouchesFor(c *ledger.ProvenCommittee) bool {
 	return known == c && v.Followed(c.Epoch)
 }
 
-// checkSeal goes through the Ledger's verifier if that has the committee, since it may have checked the seal for a receipt.
+// checkSeal goes through the Ledger's verifier if that has the committee, since it may have checked a seal of the block for a receipt.
 func (l *Ledger) checkSeal(c *ledger.ProvenCommittee, s *ledger.SealedHeader) error {
 	if known, _ := l.verifier.Committee(c.Epoch); known == c {
-		return l.verifier.Header(&s.Header, &s.Seal)
+		return l.verifier.HeaderByAnySeal(&s.Header, &s.Seal)
 	}
 	return s.Header.Verify(l.verifier.Ledger(), c.Committee, &s.Seal)
 }
@@ -267,6 +268,9 @@ func (r *PushReader) Open(proofs []*push.Proof) (trades []*Trade, err error) {
 		p, err = r.verifier.Place(proof)
 		if err != nil {
 			break
+		}
+		if own := r.member.own.take(r.scope.Epoch, &p.Commitment); own != nil && r.member.keysOf(own.Author) != nil {
+			p.Trade = own
 		}
 		placed = append(placed, p)
 	}

@@ -37,6 +37,13 @@ func (m *memo[V]) get(key []byte, compute func() V) V {
 	return result()
 }
 
+// has reports whether a result has been asked for lately.
+func (m *memo[V]) has(key []byte) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.young[string(key)] != nil || m.old[string(key)] != nil
+}
+
 func (m *memo[V]) makeRoom(now time.Time) {
 	age := now.Sub(m.born)
 	if age < memoAge && len(m.young) < memoEntries {

@@ -92,12 +92,12 @@ func (v *Verifier) takeBatch(data []byte) error {
 	return nil
 }
 
-// Open sets the Trade of each that has a tag of one of the keys, and leaves the others alone. The opener must have the
+// Open sets the Trade of each that lacks one and has a tag of one of the keys, and leaves the others alone. The opener must have the
 // keys of the scope's committee. It returns how many lie before the first that should open and does not, with code.BadInbox.
 func Open(scope share.Scope, opener *share.Opener, keys []*share.Keys, trades []*Placed) (sound int, _ error) {
 	var attempts []share.Attempt
 	var opening []*Placed // by attempt
-	untagged := trades
+	untagged := slices.DeleteFunc(slices.Clone(trades), func(t *Placed) bool { return t.Trade != nil })
 	for _, k := range keys {
 		var left []*Placed
 		for i, a := range takeAdvice(k, untagged) {
@@ -111,7 +111,9 @@ func Open(scope share.Scope, opener *share.Opener, keys []*share.Keys, trades []
 		}
 		untagged = left
 	}
-	opener.OpenEach(scope, attempts)
+	if len(attempts) > 0 {
+		opener.OpenEach(scope, attempts)
+	}
 	sound = len(trades)
 	for i, t := range opening {
 		t.Trade = attempts[i].Trade
