@@ -80,19 +80,24 @@ func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
 		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
 }
 
-// newBase builds each of two tables when it is first needed. Most callers always have one scalar, or always many.
+// fewScalars is the most that take less time one by one than together. One trade never has more for a base.
+const fewScalars = 2
+
+// newBase builds each of two tables when it is first needed. Most callers always have few scalars, or always many.
 func (eightLanes) newBase(p *Point) *Base {
 	base := *coordinates(p.get())
 	table := sync.OnceValue(func() *lanes.Table { return lanes.NewTable(&base) })
 	comb := sync.OnceValue(func() *lanes.Comb { return lanes.NewComb(&base) })
 	return &Base{func(scalars []Scalar, out []Encoded) {
-		if len(out) == 1 {
-			product := Point{set: true}
-			*coordinates(&product.v) = comb().Mul(scalars[0].Bytes())
-			out[0] = product.Encode()
+		if len(out) > fewScalars {
+			lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table(), out)
 			return
 		}
-		lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table(), out)
+		for i := range out {
+			product := Point{set: true}
+			*coordinates(&product.v) = comb().Mul(scalars[i].Bytes())
+			out[i] = product.Encode()
+		}
 	}}
 }
 

@@ -249,7 +249,7 @@ func TestProductsWithAScalarEachMatchTheReference(t *testing.T) {
 	ours, theirs := pairedPoints(source([]byte("pairs")), len(scalars))
 	onEachEngine(t, func(t *testing.T, e engine) {
 		for first, turn := 0, 0; first < len(scalars); turn++ {
-			count := min([]int{1, 1, 9}[turn%3], len(scalars)-first)
+			count := min([]int{1, 1, 9, 2, 4, 5, 12}[turn%7], len(scalars)-first)
 			some, pairs := scalars[first:][:count], make([]Encoded, count)
 			e.mulPairs(some, ours[first:][:count], pairs)
 			for i, multiple := range e.newBase(&ours[first]).MulEach(some) {

@@ -24,6 +24,13 @@ GLOBL ·narrowConstants(SB), RODATA|NOPTR, $128
 	CMPQ R9, $64; JNE label; \
 	VZEROUPPER
 
+// NEXT_HALF_IF_WANTED is NEXT_HALF and the return, for a function that may be told to omit the upper half.
+#define NEXT_HALF_IF_WANTED(label) \
+	TESTB $4, skip+16(FP); JNZ lowerOnly; \
+	NEXT_HALF(label); RET; \
+lowerOnly: \
+	VZEROUPPER; RET
+
 // SCRATCH places the scratch of MUL and SQUARE in the frame.
 #define SCRATCH(at) LEAQ (at+63)(SP), R8; ANDQ $-64, R8
 
@@ -141,8 +148,8 @@ half:
 	NEXT_HALF(half)
 	RET
 
-// func doubleAVX2(p *point, times int)
-TEXT ·doubleAVX2(SB), 0, $3104-16
+// func doubleAVX2(p *point, times int, skip omit)
+TEXT ·doubleAVX2(SB), 0, $3104-17
 	MOVQ p+0(FP), DI
 	CONSTANTS
 	TEMPORARIES
@@ -157,8 +164,7 @@ again:
 	DECQ CX
 	JG   again
 	FINISH_T
-	NEXT_HALF(half)
-	RET
+	NEXT_HALF_IF_WANTED(half)
 
 // func addPointAVX2(p *point, q *addend, skip omit)
 TEXT ·addPointAVX2(SB), 0, $3104-17
@@ -184,8 +190,7 @@ unitZ:
 
 noT:
 	FINISH_XYZ
-	NEXT_HALF(half)
-	RET
+	NEXT_HALF_IF_WANTED(half)
 
 // NEGATE negates the addend at DI in the lanes of AX: sum and difference change
 // places, and t becomes 2p - t, which is still tight.

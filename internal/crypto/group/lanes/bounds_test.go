@@ -71,7 +71,7 @@ func TestLimbBounds(t *testing.T) {
 			m.run("double"+path, 0)
 			m.expectResultsUpTo(loose)
 		})
-		for omit := range 4 {
+		for omit := range 8 {
 			t.Run(fmt.Sprint(path, "/addPoint omitting ", omit), func(t *testing.T) {
 				m := newMachine(t, code)
 				m.give("DI", 4, loose)

@@ -29,7 +29,8 @@ func TestArithmeticStaysInItsOperands(t *testing.T) {
 		reduce(out, a)
 		p, q := guardtest.New[point](t, side), guardtest.New[addend](t, side)
 		double(p, 2)
-		for skip := range omit(4) {
+		doubleOmitting(p, 2, omitUpper)
+		for skip := range omit(8) {
 			addPoint(p, q, skip)
 		}
 		if ifma {

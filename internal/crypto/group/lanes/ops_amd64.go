@@ -65,11 +65,14 @@ func replace(out, a *element, where mask) {
 }
 
 // double doubles p at least once.
-func double(p *point, times int) {
+func double(p *point, times int) { doubleOmitting(p, times, 0) }
+
+// doubleOmitting is double, and heeds omitUpper.
+func doubleOmitting(p *point, times int, skip omit) {
 	if ifma {
 		doubleIFMA(p, times)
 	} else {
-		doubleAVX2(p, times)
+		doubleAVX2(p, times, skip)
 	}
 }
 
@@ -156,7 +159,7 @@ func replaceAVX2(out, a *element, where mask)
 func doubleIFMA(p *point, times int)
 
 //go:noescape
-func doubleAVX2(p *point, times int)
+func doubleAVX2(p *point, times int, skip omit)
 
 //go:noescape
 func addPointIFMA(p *point, q *addend, skip omit)

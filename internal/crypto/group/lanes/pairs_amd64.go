@@ -83,13 +83,14 @@ func MulPairs[E ~[32]byte](scalar func(i int) Scalar, at func(i int) *Point, out
 	encodeDoubles(&w.enc, out, func(first int) *point {
 		recoded.load(scalar, first, len(out))
 		w.p.load(at, first, len(out))
-		w.oddMultiples(table)
+		idle := omitIdle(first, len(out))
+		w.oddMultiples(table, idle)
 		w.sum = identity
 		for bit := 252; bit >= 0; bit -= 4 {
 			w.q.chooseAddend(table, recoded.digits(bit, 1))
-			addPoint(&w.sum, &w.q, omitT)
+			addPoint(&w.sum, &w.q, omitT|idle)
 			if bit > 0 {
-				double(&w.sum, 4)
+				doubleOmitting(&w.sum, 4, idle)
 			}
 		}
 		return &w.sum
@@ -112,18 +113,19 @@ func MulTable[E ~[32]byte](scalar func(i int) Scalar, table *Table, out []E) {
 	defer clear(recoded[:])
 	encodeDoubles(&w.enc, out, func(first int) *point {
 		recoded.load(scalar, first, len(out))
+		idle := omitIdle(first, len(out))
 		w.sum = identity
 		for shift := spacing - 1; shift >= 0; shift-- {
 			for c := range table {
 				w.q.chooseAffine(&table[c], recoded.digits(4*spacing*c+shift, spacing))
-				skip := omitZ
+				skip := omitZ | idle
 				if c == combs-1 {
 					skip |= omitT
 				}
 				addPoint(&w.sum, &w.q, skip)
 			}
 			if shift > 0 {
-				double(&w.sum, 1)
+				doubleOmitting(&w.sum, 1, idle)
 			}
 		}
 		return &w.sum

@@ -24,9 +24,18 @@ type addend struct {
 type omit uint8
 
 const (
-	omitZ omit = 1 << iota // the addend is affine
-	omitT                  // a doubling comes next, which does not read T
+	omitZ     omit = 1 << iota // the addend is affine
+	omitT                      // a doubling comes next, which does not read T
+	omitUpper                  // nobody reads lanes 4 to 7, so AVX2 leaves them as they are, in half the time
 )
+
+// omitIdle returns omitUpper if the vector that begins at point first of count has no more than four.
+func omitIdle(first, count int) omit {
+	if count-first <= width/2 {
+		return omitUpper
+	}
+	return 0
+}
 
 var (
 	identity    = point{y: one, z: one}

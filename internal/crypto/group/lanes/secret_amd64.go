@@ -87,22 +87,23 @@ func Combine[E ~[32]byte](rows int, scalar func(j int) Scalar, at func(j, i int)
 		recoded[j] = signsOfHalf(scalar(j))
 	}
 	encodeDoubles(&w.enc, out, func(first int) *point {
+		idle := omitIdle(first, len(out))
 		for j := range tables {
 			w.p.load(func(i int) *Point { return at(j, i) }, first, len(out))
-			w.oddMultiples(&tables[j])
+			w.oddMultiples(&tables[j], idle)
 		}
 		w.sum = identity
 		for bit := 252; bit >= 0; bit -= 4 {
 			for j := range tables {
-				var skip omit
+				skip := idle
 				if j == len(tables)-1 {
-					skip = omitT
+					skip |= omitT
 				}
 				w.q.pickAddend(&tables[j], recoded[j].digit(bit, 1))
 				addPoint(&w.sum, &w.q, skip)
 			}
 			if bit > 0 {
-				double(&w.sum, 4)
+				doubleOmitting(&w.sum, 4, idle)
 			}
 		}
 		return &w.sum
@@ -110,13 +111,13 @@ func Combine[E ~[32]byte](rows int, scalar func(j int) Scalar, at func(j, i int)
 }
 
 // oddMultiples fills the table with 1, 3, ... 15 times w.p.
-func (w *workspace) oddMultiples(table *[8]addend) {
+func (w *workspace) oddMultiples(table *[8]addend, idle omit) {
 	w.sum = w.p
-	double(&w.sum, 1)
+	doubleOmitting(&w.sum, 1, idle)
 	w.q.set(&w.sum)
 	table[0].set(&w.p)
 	for i := 1; i < len(table); i++ {
-		addPoint(&w.p, &w.q, 0)
+		addPoint(&w.p, &w.q, idle)
 		table[i].set(&w.p)
 	}
 }
