@@ -147,6 +147,7 @@ func (o *Offer) Request(m *client.Member, key string) (client.Request, error) {
 	if err != nil {
 		return client.Request{}, err
 	}
+	o.noteVerified(m.Keys())
 	if o.Ledger != m.Ledger().ID() {
 		return client.Request{}, ErrForeignOffer.Errorf("the offer is for another ledger than %q", m.Ledger().Genesis().Name)
 	}

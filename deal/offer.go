@@ -8,6 +8,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/strictjson"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
@@ -70,7 +71,15 @@ func (o *Offer) Sign(keys *client.Keys) error {
 	}
 	o.Deal = newID(o.Ledger, o.Expires, b.Terms)
 	o.Signature = keys.Signer().Sign(offered(o.Kind, o.Deal, o.Deadline()))
+	if o.Signature != (sign.Signature{}) { // Sign has verified any other
+		o.noteVerified(keys)
+	}
 	return nil
+}
+
+// noteVerified spares a party a second check of the offer's signature when it hears of the trade.
+func (o *Offer) noteVerified(party *client.Keys) {
+	share.CheckedBy(party).Note(o.Key, offered(o.Kind, o.Deal, o.Deadline()), o.Signature)
 }
 
 // Body returns what the taker saves, with the maker as the counterparty, to accept the offer. It checks

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 )
 
@@ -117,6 +118,9 @@ func (v *Verdict) refuse(why client.Refusal) {
 // A BatchJudge gives the verdicts of [Judge] for many trades, and checks their signatures in batches.
 // The zero value is ready, and is safe for concurrent use.
 type BatchJudge struct {
+	// Party may hold the keys of a party to the trades. The offers that it has lately made or accepted are then not checked again.
+	Party *client.Keys
+
 	// forgers holds the names of the authors that have saved a bad signature. Theirs are checked singly
 	// from then on, so that a member can spoil the batches of one call and no more.
 	forgers sync.Map
@@ -135,6 +139,7 @@ func (j *BatchJudge) Judge(trades []*client.Trade, roster *client.Roster) (_ []V
 		case err != nil:
 			return nil, err
 		case claims[i] == nil:
+		case share.CheckedBy(j.Party).Has(claims[i].key, claims[i].signed, claims[i].signature):
 		case !j.isForger(verdicts[i].Author):
 			batched = append(batched, i)
 		case !claims[i].holds():

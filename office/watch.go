@@ -60,6 +60,7 @@ type Watch struct {
 func (c *Client) Watch(after Cursor) *Watch {
 	return &Watch{
 		client: c, deadlines: deadlines{changed: make(chan struct{}, 1)}, rosters: rosterFetcher{member: c.member},
+		judge:    deal.BatchJudge{Party: c.member.Keys()},
 		progress: progress{reader: c.member.NewPushReader(after.Position, after.trusted), owner: after.owner, position: after.Position, proven: after.Position},
 	}
 }

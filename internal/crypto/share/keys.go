@@ -24,14 +24,16 @@ type Keys struct {
 	signer  *sign.PrivateKey
 	read    group.Scalar
 	address Address
+	checked *sign.Memo
 }
 
 // NewKeys derives a member's keys from a uniformly random seed.
 func NewKeys(seed [32]byte) *Keys {
 	k := &Keys{
-		seed:   seed,
-		signer: sign.KeyFromSeed(digest.Sum(digest.MemberSigning, seed[:])),
-		read:   group.HashToScalar(digest.MemberReading, seed[:]),
+		seed:    seed,
+		signer:  sign.KeyFromSeed(digest.Sum(digest.MemberSigning, seed[:])),
+		checked: new(sign.Memo),
+		read:    group.HashToScalar(digest.MemberReading, seed[:]),
 	}
 	k.address = Address{Sign: k.signer.Public(), Read: public(&k.read)}
 	return k
@@ -81,6 +83,14 @@ func (k *Keys) partyKey(m *Commitment, party int, shared group.Encoded) (p group
 // SeedOf returns the seed of keys, for the fixtures that make trades as earlier builds did. It
 // is no method, because the SDK exports Keys.
 func SeedOf(keys *Keys) [32]byte { return keys.seed }
+
+// CheckedBy returns the signatures that the holder of some keys has lately made or checked, or nil for no keys. Like SeedOf, it is no method.
+func CheckedBy(keys *Keys) *sign.Memo {
+	if keys == nil {
+		return nil
+	}
+	return keys.checked
+}
 
 // public returns s·G.
 func public(s *group.Scalar) group.Encoded {

@@ -56,13 +56,27 @@ const signAttempts = 3
 // in the key's public half, leaves two that agree. If it lasts, the result is all zeros, which no sound key verifies.
 func (k *PrivateKey) signChecked(message []byte, compute func(voi.PrivateKey, []byte) []byte) Signature {
 	for range signAttempts {
-		var s, again Signature
-		wipe.Stack[wipe.Shallow](func() { s, again = Signature(compute(k[:], message)), Signature(compute(k[:], message)) })
-		if s == again && voi.VerifyWithOptions(k[32:], message, s[:], zip215) {
+		if s, agree := k.signTwice(message, compute); agree && voi.VerifyWithOptions(k[32:], message, s[:], zip215) {
 			return s
 		}
 	}
 	return Signature{}
+}
+
+// SignUnverified is Sign without the second of its checks. The caller must verify the signature before anyone else can see it.
+func (k *PrivateKey) SignUnverified(h digest.Hash) Signature {
+	for range signAttempts {
+		if s, agree := k.signTwice(h[:], voi.Sign); agree {
+			return s
+		}
+	}
+	return Signature{}
+}
+
+func (k *PrivateKey) signTwice(message []byte, compute func(voi.PrivateKey, []byte) []byte) (s Signature, agree bool) {
+	var again Signature
+	wipe.Stack[wipe.Shallow](func() { s, again = Signature(compute(k[:], message)), Signature(compute(k[:], message)) })
+	return s, s == again
 }
 
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
