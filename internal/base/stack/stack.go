@@ -11,6 +11,14 @@ func Grow() {
 	keep(&frame)
 }
 
+// GrowForArithmetic is Grow for a goroutine that will compute in the group, which takes 32 KB.
+//
+//go:noinline
+func GrowForArithmetic() {
+	var frames [2][frameBytes]byte
+	keep(&frames[0])
+}
+
 const frameBytes = 12 << 10
 
 //go:noinline
