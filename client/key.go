@@ -28,17 +28,17 @@ const (
 
 // NewKey returns a new key for an order, dated by this machine's clock. Make it when the order is made,
 // store it with the order, and pass the same key in every attempt. [Member.NewKey] also corrects the clock.
-func NewKey() string { return newKey(time.Now()) }
+func NewKey() string { return newKey(time.Now(), "") }
 
 // NewKey is the function of that name, but goes by [Member.Clock]. It makes no call. Just after a lost key of the
 // member was replaced, it dates the key up to ten minutes ahead, so that the order is not refused with ErrLostKey.
 func (m *Member) NewKey() string {
 	now := m.ledger.now()
-	return newKey(later(now, m.pastLostCards(now)))
+	return newKey(later(now, m.pastLostCards(now)), m.ledger.KeyMark())
 }
 
-func newKey(t time.Time) string {
-	return keyPrefix + t.UTC().Format(keyTimeLayout) + "/" + rand.Text()
+func newKey(t time.Time, mark string) string {
+	return keyPrefix + t.UTC().Format(keyTimeLayout) + "/" + mark + rand.Text()
 }
 
 // KeyTime returns the time of a key such as "at:2027-06-01T12:00:00Z/anything". Any other key that
@@ -152,7 +152,8 @@ func (k orderKey) errTooEarly(clock string, now time.Time) error {
 }
 
 // CheckKey reports, with no call, whether a bare key can be used now. It fails with ErrMalformed, or with
-// ErrTooEarly if the key is dated over ten minutes ahead of the clock that NewKey goes by.
+// ErrTooEarly if the key is dated over ten minutes ahead of the clock that NewKey goes by, or with ErrLostKey if the
+// ledger's predecessor may have saved it.
 func (m *Member) CheckKey(key string) error {
 	k, err := parseKey(key)
 	if err != nil {
@@ -161,5 +162,5 @@ func (m *Member) CheckKey(key string) error {
 	if now := m.ledger.now(); !k.ripeAt(now) {
 		return k.errTooEarly("this machine's time", now)
 	}
-	return nil
+	return m.checkPredecessor(k)
 }

@@ -194,6 +194,9 @@ func (p *placement) readKey() (old ID, isOld bool, _ error) {
 		p.listed = p.listed && listed
 	}
 	if invalid == nil {
+		invalid = p.member.checkPredecessor(p.key)
+	}
+	if invalid == nil {
 		p.slot = p.member.ledger.slot(p.member.keys, p.key)
 	}
 	return ID{}, false, invalid

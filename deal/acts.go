@@ -72,6 +72,9 @@ func nonceOf(ledger digest.Hash, maker, key string) Nonce {
 // ExpiryUnder returns the expiry of an offer under a bare key. That is the given one, or else DefaultValidity
 // from the key's time, or else zero. It refuses a key that is dated ahead, whose offer would stay open for longer than its maker thinks.
 func ExpiryUnder(m *client.Member, key string, given time.Time) (time.Time, error) {
+	if err := m.CheckKey(key); errors.Is(err, client.ErrLostKey) { // on this ledger the same terms would be a second deal
+		return time.Time{}, err
+	}
 	made, dated, err := client.KeyTime(key)
 	if err != nil || !dated || !given.IsZero() {
 		return given.Truncate(time.Second).UTC(), err
@@ -154,11 +157,12 @@ func (o *Offer) Request(m *client.Member, key string) (client.Request, error) {
 	if card, ok := m.Ledger().Roster().ByKey(m.Address().Sign); ok && card.Name != o.Taker() {
 		return client.Request{}, ErrForeignOffer.Errorf("the offer is from %s to %s, so %s cannot accept it", o.Maker, o.Taker(), card.Name)
 	}
-	key, err = client.BareKey(cmp.Or(key, o.Reference()))
+	reference := m.Ledger().KeyMark() + o.Reference() // the offer names this ledger, so no earlier one has saved it
+	key, err = client.BareKey(cmp.Or(key, reference))
 	if err != nil {
 		return client.Request{}, err
 	}
-	terms := &client.Acceptance{Kind: string(o.Kind), Key: o.Key, Taker: o.Taker(), Deadline: o.Deadline(), Reference: o.Reference()}
+	terms := &client.Acceptance{Kind: string(o.Kind), Key: o.Key, Taker: o.Taker(), Deadline: o.Deadline(), Reference: reference}
 	return client.Request{Reference: key, To: o.Maker, Body: body, Offer: terms}, nil
 }
 
@@ -252,6 +256,7 @@ func membersToTell(ctx context.Context, m *client.Member, terms *Terms, act stri
 // saveBinding saves a body again if it turns out to bind nobody, or is written off, since a second void does no harm.
 // Each further reference is named for the trade before, so a repeat follows the same chain.
 func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
+	first = outbox.Member().Ledger().KeyMark() + first
 	for reference := first; ; {
 		receipt, _, err := outbox.SubmitRequest(ctx, client.Request{Reference: reference, To: to, Body: body})
 		if receipt == nil || !errors.Is(err, client.ErrEnded) && !errors.Is(err, client.ErrWrittenOff) {

@@ -71,7 +71,7 @@ func adjustAs(ctx context.Context, m *client.Member, terms *Terms, a Adjustment,
 	}
 	for _, to := range members {
 		receipt, _, err := m.Place(ctx, client.Order{
-			Reference: fmt.Sprint("sealed/adjust/", terms.idOn(m.Ledger()), "/", a.Revision, "/", len(members), "/", to),
+			Reference: fmt.Sprint(m.Ledger().KeyMark(), "sealed/adjust/", terms.idOn(m.Ledger()), "/", a.Revision, "/", len(members), "/", to),
 			To:        to,
 			Body:      func(_, _ client.Address) ([]byte, error) { return body, nil },
 		})

@@ -162,6 +162,7 @@ type genesisCommands struct {
 type genesisAssemble struct {
 	crowdingFlag
 	foundingAuditFlags
+	predecessorFlags
 	Name        string        `required:"" placeholder:"NAME" help:"The ledger's name."`
 	Dealers     int           `default:"64" help:"Seats on the committee."`
 	Round       time.Duration `default:"15m" help:"How long a committee sits."`
@@ -190,6 +191,9 @@ func (c *genesisAssemble) Run() error {
 		return err
 	}
 	if err := c.checkSites(new(genesis.Registry), &terms.Registry); err != nil {
+		return err
+	}
+	if err := c.addPredecessor(terms); err != nil {
 		return err
 	}
 	if err := c.addAuditKey(terms); err != nil {

@@ -30,6 +30,8 @@ export const listingFields = { name: string, address: string, key };
 export const listingShape: Shape<Listing> = object(listingFields);
 export const encodeListing = (g: Listing) => join(text(g.name), text(g.address), unhex(g.key));
 
+const predecessorShape = object({ ledger: key, roster: key, ended_ms: integer });
+
 const genesisShape = object({
   id: key,
   version: integer,
@@ -42,6 +44,7 @@ const genesisShape = object({
   sites: omitted(listOf(object({ key, site: string })), []),
   audit_keys: omitted(listOf(key), []),
   boxes: omitted(listOf(object({ audit_key: key, grantee: key, sealed: key })), []),
+  predecessor: (value: unknown) => (value === undefined ? undefined : predecessorShape(value)),
   founding_keys: listOf(listOf(key)),
   contributors: listOf(object({ operator: string, key, commitment: binary(32) })),
   reveals: omitted(listOf(object({ value: binary(32), signature: binary(64) })), []),
@@ -82,6 +85,7 @@ export function parseGenesis(json: string) {
       list(g.gateways.map(encodeListing)),
       encodeAudit(g),
       list(g.grants.map((grant) => join(unhex(grant.key), u64(grant.from), u64(grant.to)))),
+      ...(g.predecessor ? [u32(EXTENSION), unhex(g.predecessor.ledger), unhex(g.predecessor.roster), u64(g.predecessor.ended_ms)] : []),
       list(g.founding_keys.map(keys)),
       list(g.contributors.map((c) => join(text(c.operator), unhex(c.key), c.commitment))),
     );
@@ -101,6 +105,7 @@ export function parseGenesis(json: string) {
       authority: g.authority,
       founders,
       gateways: g.gateways,
+      predecessor: g.predecessor,
       roundSeconds: g.round_seconds,
     };
   });
@@ -182,6 +187,8 @@ function check(g: GenesisFile, termsId: Bytes) {
     rule(grant.to === 0 || grant.to >= grant.from, `grants[${i}].to`, "lies before from");
   });
   checkAudit(g);
+  rule(!g.predecessor || g.version >= 5, "predecessor", "a genesis of this version has none");
+  rule(g.predecessor?.ended_ms !== 0, "predecessor", "ended_ms: is no time");
 
   const layout = (lists: unknown[][]) => lists.map((l) => l.length).join();
   rule(layout(g.founding_keys) === layout(g.pools), "founding_keys", "there must be one for each node");

@@ -6,6 +6,7 @@ import type { Deadline } from "./deadline.js";
 import { type Draft, draftIn, parseDraft, type Trade } from "./draft.js";
 import { ableToSettle } from "./energy.js";
 import { FinalError, oldLedger } from "./errors.js";
+import type { Genesis } from "./genesis.js";
 import type { Headers } from "./headers.js";
 import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
 import { OldReferences } from "./oldrefs.js";
@@ -17,7 +18,7 @@ import type { Period, Roster } from "./roster.js";
 import type { RosterView } from "./rosterview.js";
 import type { Saver } from "./saving.js";
 import { parseProof, type Receipt } from "./verifier.js";
-import { type Bytes, copyOf, ensure, equal, hex, SealedError } from "./wire.js";
+import { type Bytes, copyOf, ensure, equal, hex, SealedError, unhex } from "./wire.js";
 
 /** A trade as a member means it. */
 export interface Order {
@@ -50,7 +51,10 @@ export class Orders {
   /** The first of the keys is the present one. */
   constructor(
     private readonly keys: Keys[],
-    private readonly settings: Pick<Options, "firstCard" | "oldReferences"> & { foundingVersion: number },
+    private readonly settings: Pick<Options, "firstCard" | "oldReferences"> & {
+      foundingVersion: number;
+      predecessor?: Genesis["predecessor"];
+    },
     private readonly proofs: Proofs,
     private readonly rosters: RosterView,
     private readonly headers: Headers,
@@ -61,6 +65,23 @@ export class Orders {
   /** Returns the ID that a card gives a key. */
   idOf(key: OrderKey, keys = this.keys[0]): string {
     return hex(slotId(keys.slot(this.proofs.verifier.ledger, key.birth, key.text)));
+  }
+
+  /** Shows a key to be of a new order, if the ledger has a predecessor. Nobody knew it before this ledger was founded. */
+  get keyMark(): string {
+    return this.settings.predecessor ? `${hex(this.proofs.verifier.ledger.subarray(0, 8))}/` : "";
+  }
+
+  /** Refuses a key that the ledger's predecessor may have saved. That ledger cannot be asked, so it counts as a card that is lost. */
+  #ensureNotOfPredecessor(key: OrderKey) {
+    const old = this.settings.predecessor;
+    if (!old || (key.ripensMs ?? 0) > old.ended_ms || key.text.includes(this.keyMark)) return;
+    const ids = this.keys.map((keys) => hex(slotId(keys.slot(unhex(old.ledger), key.birth, key.text))));
+    throw new SealedError(
+      "lost_key",
+      `the order may have been saved on the ledger before this one, as trade ${ids.join(" or ")}; ask the office whether it has ` +
+        `salvaged that trade, and give a new order a key from newKey, or one that contains "${this.keyMark}"`,
+    );
   }
 
   /** Returns the time for a new key. Just after a lost key was replaced that is up to ten minutes ahead, where no lost card can have saved it. */
@@ -84,6 +105,7 @@ export class Orders {
     if (oldId) return this.#judgeOld(given, oldId, rest);
 
     const order = { ...given, key: parseOrderKey(given.key) };
+    this.#ensureNotOfPredecessor(order.key);
     const saved = await this.headers.firstOrReceipt(this.idOf(order.key), rest);
     for (const sent: Draft[] = []; ;) {
       const footing = await this.#footing(order.key, rest);

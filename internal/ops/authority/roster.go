@@ -34,6 +34,9 @@ func (p *Proposal) amend(g *genesis.Genesis, before *member.Roster) (*member.Ros
 	gateways := slices.Clone(before.GatewaysOf(g))
 	switch p.Act {
 	case AdmitMembers:
+		if len(p.OldRoster) > 0 {
+			return r, p.inherit(g, r)
+		}
 		return r, admit(r, p.Cards)
 	case RemoveMembers:
 		return r, retire(r, p.Names)

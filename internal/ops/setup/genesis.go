@@ -157,6 +157,10 @@ func Review(out io.Writer, g *genesis.Genesis, descriptors []*Descriptor) error 
 		fmt.Fprintf(w, "grant\t%v\n", grant)
 	}
 	reviewAudit(w, g)
+	if p := g.Predecessor; p != nil {
+		fmt.Fprintf(w, "follows\tledger %v, which must seal no block after %s\n", p.Ledger, p.Ended().Format(time.RFC3339))
+		fmt.Fprintf(w, "members\tthose of that ledger's roster %v\n", p.Roster)
+	}
 	for _, gateway := range g.Gateways {
 		fmt.Fprintf(w, "gateway\t%v\n", gateway)
 	}

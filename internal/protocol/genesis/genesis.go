@@ -40,6 +40,8 @@ type Genesis struct {
 	Authority    Authority `json:"authority"`
 	Registry
 
+	Predecessor *Predecessor `json:"predecessor,omitempty"`
+
 	// FoundingKeys has a key for each node of Pools, in the same place. Founders sign
 	// epoch 0 with these and then destroy them, as dealers do in every later epoch.
 	FoundingKeys [][]sign.PublicKey `json:"founding_keys"`
@@ -99,6 +101,9 @@ func (g *Genesis) numbersFit() bool {
 	for _, grant := range g.Grants {
 		largest = max(largest, grant.From, grant.To)
 	}
+	if g.Predecessor != nil {
+		largest = max(largest, g.Predecessor.EndedMs)
+	}
 	return largest <= strictjson.MaxNumber
 }
 
@@ -151,6 +156,9 @@ func (g *Genesis) check() error {
 	if err := g.Registry.Check(); err != nil {
 		return err
 	}
+	if err := g.checkPredecessor(); err != nil {
+		return err
+	}
 	if err := g.checkFoundingKeys(); err != nil {
 		return err
 	}
@@ -182,6 +190,7 @@ func (g *Genesis) Code(c *wire.Codec) {
 	c.U64(&g.RoundSeconds)
 	g.Authority.Code(c)
 	g.Registry.Code(c)
+	g.codePredecessor(c)
 	wire.Each(c, &g.FoundingKeys, quorum.MaxSeats, func(keys *[]sign.PublicKey) { wire.List(c, keys, MaxPool) })
 	wire.List(c, &g.Contributors, maxContributors)
 	wire.List(c, &g.Reveals, maxContributors)

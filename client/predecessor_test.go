@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/genesis"
+)
+
+// The TypeScript client is held to the same file. Its genesis follows a ledger that ended at 2026-06-01T12:00:00.5Z.
+func TestAKeyThatThePredecessorMayHaveSavedIsRefused(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var vectors struct {
+		Genesis json.RawMessage
+		Mark    string
+		Keys    []struct {
+			Key string
+			Old string // the ID on the old ledger, if the key is refused
+		}
+	}
+	data, err := os.ReadFile("testdata/predecessor.json")
+	must(err)
+	must(json.Unmarshal(data, &vectors))
+	g, err := genesis.Parse(vectors.Genesis)
+	must(err)
+	l, err := client.Connect(g, client.Options{Dial: func(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }})
+	must(err)
+	defer l.Close()
+	keys := share.NewKeys([32]byte{})
+	m := l.Member(keys)
+	if l.KeyMark() != vectors.Mark || !strings.Contains(m.NewKey(), "/"+vectors.Mark) || m.CheckKey(m.NewKey()) != nil {
+		t.Errorf("the mark is %q, and a new key %q", l.KeyMark(), m.NewKey())
+	}
+	for _, v := range vectors.Keys {
+		if err := m.CheckKey(v.Key); errors.Is(err, client.ErrLostKey) != (v.Old != "") {
+			t.Errorf("%s: %v", v.Key, err)
+		}
+		if v.Old == "" {
+			continue
+		}
+		order := client.Order{Reference: v.Key, To: "bob", Body: func(_, _ client.Address) ([]byte, error) { return []byte("x"), nil }}
+		_, _, placed := m.Place(t.Context(), order)
+		_, withdrawn := m.Withdraw(t.Context(), v.Key)
+		for _, err := range []error{placed, withdrawn} {
+			if !errors.Is(err, client.ErrLostKey) || !client.IsRefusal(err) || !strings.Contains(err.Error(), v.Old) {
+				t.Errorf("%s: %v", v.Key, err)
+			}
+		}
+	}
+}

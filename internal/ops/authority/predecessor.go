@@ -1,0 +1,32 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/storage/member"
+)
+
+// inherit gives a first roster the cards that were in force on the ledger's predecessor. Their proofs named that ledger,
+// whose authority has checked them. Genesis names the old roster, so whoever writes the proposal can choose no other.
+func (p *Proposal) inherit(g *genesis.Genesis, r *member.Roster) error {
+	switch {
+	case g.Predecessor == nil:
+		return errors.New("old_roster: genesis names no earlier ledger, so members could not tell which orders that may have saved; " +
+			"assemble genesis with --old-genesis and --old-roster")
+	case r.Number != 1 || len(p.Cards) > 0:
+		return errors.New("old_roster: only a ledger's first roster can take the old members, and it takes no others")
+	}
+	cards, err := member.CardsInForce(p.OldRoster, g.Predecessor.Roster)
+	if err != nil {
+		return fmt.Errorf("old_roster: %w", err)
+	}
+	if len(cards) == 0 {
+		return errors.New("old_roster: it has no member left")
+	}
+	for _, c := range cards {
+		r.Cards = append(r.Cards, member.Card{Name: c.Name, Address: c.Address})
+	}
+	return r.CheckCards()
+}
