@@ -17,6 +17,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [order-keys](order-keys.md) | Why the ledger judges every retry, and a save is one call. It replaces the mechanisms of [restored-outboxes](restored-outboxes.md), [fate-of-a-reference](fate-of-a-reference.md), [derived-ids](derived-ids.md) and [two-outboxes](two-outboxes.md). |
 | [keyed-form](keyed-form.md) | The bytes of version 4, how two forms of a trade live together, and what the new one costs. |
 | [audit-key](audit-key.md) | Why even a bad committee reads no price, how a grant carries the key, and what that costs. |
+| [deposit](deposit.md) | Why losing every dealer loses no trade, who can open the deposit, and how no order is saved on two ledgers. |
 | [the-committees-lease](the-committees-lease.md) | Why an idle member proves the tip before it splits, and why after five minutes. |
 | [short-receipts](short-receipts.md) | What a receipt can leave out, why no promise is weaker for that, and where the full one stays. |
 | [member-upgrade](member-upgrade.md) | How a member's old references stay saved once across the change to order keys. |

@@ -42,8 +42,9 @@ func (s *Summary) check() error {
 	return nil
 }
 
-// checkLosses fails unless an answer is the one that any office would give for the period, and the caller knows what it lacks.
-func (p Period) checkLosses(s *Summary, writtenOff officeapi.Set, corrects bool) error {
+// CheckLosses fails unless an answer is the one that any office would give for the period, and the caller knows what it lacks.
+// Client does that for each of its answers. It is for a program that reads an office's database by itself.
+func (p Period) CheckLosses(s *Summary, writtenOff []client.Span, corrects bool) error {
 	closed := closing{flag: "--without", position: s.AsOf, given: p.AsOf != 0, without: p.Without}
 	if err := closed.check(s.Lacks.set(), writtenOff); err != nil || !corrects {
 		return err

@@ -19,7 +19,7 @@ func TestAnOldCountStandsForNoEarlierWriteOff(t *testing.T) {
 		"2-10":       client.ErrWrittenOff,
 		"10":         client.ErrWrittenOff,
 	} {
-		if err := (Period{Without: without}).checkLosses(s, Positions("1-10,22-38").set(), false); !errors.Is(err, want) {
+		if err := (Period{Without: without}).CheckLosses(s, Positions("1-10,22-38").set(), false); !errors.Is(err, want) {
 			t.Errorf("without %s, the error is %v", without, err)
 		}
 	}
@@ -51,7 +51,7 @@ func TestEveryClosingIsHeldToWhatIsLackedAndWrittenOff(t *testing.T) {
 }
 
 func TestAClosedPeriodIsNotAdvisedToLeaveOutWhatOneOfficeLacks(t *testing.T) {
-	err := Period{AsOf: 40, Without: None}.checkLosses(&Summary{AsOf: 40, Lacks: "1-9"}, nil, false)
+	err := Period{AsOf: 40, Without: None}.CheckLosses(&Summary{AsOf: 40, Lacks: "1-9"}, nil, false)
 	if !errors.Is(err, client.ErrWrittenOff) || strings.Contains(err.Error(), "--without 1-9") {
 		t.Errorf("the error is %v", err)
 	}

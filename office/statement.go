@@ -277,5 +277,5 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	if err != nil {
 		return nil, err
 	}
-	return summary, p.checkLosses(summary, writtenOff, corrects)
+	return summary, p.CheckLosses(summary, writtenOff, corrects)
 }

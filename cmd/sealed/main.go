@@ -52,6 +52,7 @@ type commands struct {
 	Operator operatorCommands `cmd:"" group:"Operators" help:"Make an operator's keys, config files and descriptor."`
 	Genesis  genesisCommands  `cmd:"" group:"Operators" help:"Assemble genesis, or check it."`
 	MayStop  mayStopCommand   `cmd:"" group:"Operators" help:"Say whether some nodes or gateways can be stopped now, while saving goes on."`
+	Salvage  salvageCommand   `cmd:"" group:"Operators" help:"Print every trade of a ledger that has lost its vault key, from the deposit and what is left of its history."`
 	Mend     mendCommand      `cmd:"" group:"Operators" help:"Rebuild blocks and manifests that are damaged on every node."`
 
 	Authority authorityCommands `cmd:"" group:"The authority" help:"Propose, sign and apply the authority's decisions."`

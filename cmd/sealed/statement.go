@@ -19,7 +19,7 @@ import (
 )
 
 type statementCommand struct {
-	officeFlags
+	billerFlags
 	Month    string        `xor:"period" placeholder:"YYYY-MM" help:"The month of delivery."`
 	Day      string        `xor:"period" placeholder:"YYYY-MM-DD" help:"One day of delivery, in place of a month."`
 	Before   string        `xor:"period" placeholder:"YYYY-MM" help:"With --corrections, every month of delivery before this one."`
@@ -108,7 +108,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	case c.Corrections:
 		print = c.printCorrections
 	}
-	return c.withOffice(func(o *office.Client) error {
+	return c.withBiller(ctx, func(o biller) error {
 		summary, err := print(ctx, o, p)
 		if summary != nil {
 			c.report(os.Stderr, summary, err == nil)
@@ -117,7 +117,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *statementCommand) printTotals(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
+func (c *statementCommand) printTotals(ctx context.Context, o biller, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "member", "start", "bought_wh", "sold_wh", "due", "one_sided_bought_wh", "one_sided_sold_wh", "one_sided_due", "sold_value", "bought_value")
 	summary, err := o.Statement(ctx, p, func(l *office.Line) error {
 		return out.print(l, settle.AsText(l.Member), l.Start.Format(time.RFC3339), l.BoughtWh.String(), l.SoldWh.String(), l.Due.String(),
@@ -126,7 +126,7 @@ func (c *statementCommand) printTotals(ctx context.Context, o *office.Client, p 
 	return summary, out.close(err)
 }
 
-func (c *statementCommand) printItems(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
+func (c *statementCommand) printItems(ctx context.Context, o biller, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "member", "start", "side", "counterparty", "wh", "value", "price_millionths_per_kwh",
 		"trade", "position", "deal", "delivery_start", "delivery_end", "signed_wh", "amount_wh", "revision")
 	summary, err := o.Items(ctx, p, func(s *office.Share) error {
@@ -137,7 +137,7 @@ func (c *statementCommand) printItems(ctx context.Context, o *office.Client, p o
 	return summary, out.close(err)
 }
 
-func (c *statementCommand) printCorrections(ctx context.Context, o *office.Client, p office.Period) (*office.Summary, error) {
+func (c *statementCommand) printCorrections(ctx context.Context, o biller, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due", "start", "trade", "by")
 	print := func(k office.Correction, start time.Time) error {
 		dated := struct {

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/service/books"
+	"tidewater.example/sealed/internal/service/books/markettest"
+	"tidewater.example/sealed/office"
+)
+
+// endedLedger is a books.Source that has some trades, and no more.
+type endedLedger struct {
+	trades []*client.Trade
+	roster *client.Roster
+}
+
+func (l endedLedger) Settle(context.Context, uint64, bool) iter.Seq2[*client.Trade, error] {
+	return func(yield func(*client.Trade, error) bool) {
+		for i := 0; i < len(l.trades) && yield(l.trades[i], nil); i++ {
+		}
+	}
+}
+
+func (l endedLedger) RosterFor(context.Context, *client.Trade) (*client.Roster, error) {
+	return l.roster, nil
+}
+
+func TestSalvagedBooksThatLackATradeGiveNoStatementUntilItIsAccountedFor(t *testing.T) {
+	m := markettest.New(t, "ann", "bob")
+	sold := m.Deal(markettest.Terms("ann", "bob", 500))
+	lost := &client.Trade{Entry: client.Entry{Time: sold.Time}, Roster: sold.Roster, WrittenOff: true}
+	b, err := books.Open(t.Context(), filepath.Join(t.TempDir(), "old.db"), m.Roster.Ledger)
+	check(t, err)
+	defer b.Close()
+	check(t, b.Follow(t.Context(), endedLedger{markettest.Number(1, sold, lost), m.Roster}))
+
+	zone := time.FixedZone("east", 3600)
+	p := office.Days(markettest.Now.AddDate(0, 0, -1), 0, 3, zone)
+	var lines []office.Line
+	keep := func(l *office.Line) error {
+		lines = append(lines, *l)
+		return nil
+	}
+	if _, err := (closedBooks{b}).Statement(t.Context(), p, keep); !errors.Is(err, client.ErrWrittenOff) {
+		t.Errorf("a statement that may be short gives %v", err)
+	}
+	lines, p.Without = nil, "2"
+	_, err = closedBooks{b}.Statement(t.Context(), p, keep)
+	check(t, err)
+	if len(lines) != 2 || lines[0].SoldWh.String() != "500" || lines[0].Start.Location() != zone {
+		t.Errorf("the statement is %+v", lines)
+	}
+}

@@ -1,0 +1,150 @@
+package salvage
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/group"
+	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/genesis"
+)
+
+// Keys are the secrets that open trades.
+type Keys struct {
+	Vault group.Scalar
+	Audit []*share.AuditSecret
+	// LostAudit are the audit keys that nobody has any more. Their trades pass if they are written off.
+	LostAudit []group.Encoded
+}
+
+// A lock is what opens the trades of one audit key.
+type lock struct {
+	vault     *group.Scalar
+	opener    *share.Opener
+	recipient share.Recipient
+	lacking   error // the audit key is not at hand
+	lost      bool  // and nobody has it
+}
+
+func (k *Keys) lockOf(c *committee.Committee) (*lock, error) {
+	if new(group.Point).BaseMul(&k.Vault).Encode() != c.Vault[0] {
+		return nil, code.BadCommittee.Errorf("the deposit is not of this ledger's vault key, so it is forged; try another copy")
+	}
+	key := c.AuditKey()
+	opener, err := share.NewOpener(c.Vault[0], key)
+	l := &lock{vault: &k.Vault, opener: opener}
+	if i := slices.IndexFunc(k.Audit, func(s *share.AuditSecret) bool { return s.Public() == key }); i >= 0 {
+		l.recipient = k.Audit[i].Recipient()
+	} else if key != (group.Encoded{}) {
+		l.lacking = code.NoAuditKey.Errorf("it was saved under audit key %s; name that key's file with --audit-key", genesis.AuditKey.Format(key))
+		l.lost = slices.Contains(k.LostAudit, key)
+	}
+	return l, err
+}
+
+// A job is one entry of a block. Jobs run side by side, and are reported in order.
+type job struct {
+	block   sealedBlock
+	entry   int
+	scope   share.Scope
+	listed  uint64 // the height of the first block that lists the batch
+	sources []source
+	lock    *lock
+
+	done     chan struct{}
+	trades   []*client.Trade
+	unopened error // why the trades have nothing but their entries
+	lost     bool  // a write-off would excuse that
+	err      error // why there are no trades at all
+}
+
+func (j *job) run() {
+	defer close(j.done)
+	entry, first := &j.block.Body.Entries[j.entry], j.block.FirstOf(j.entry)
+	m := j.manifest()
+	if m == nil {
+		j.err = code.Damaged.Errorf("no folder has a good manifest of the batch at position %d, in block %d; add more folders and archives, or pass over it with --from %d",
+			first, j.block.Header.Height, first+uint64(entry.Counted.Len()))
+		return
+	}
+	saved := time.UnixMilli(int64(j.block.Header.TimeMs)).UTC()
+	var indexes []int
+	for index, position := range entry.Positions(first) {
+		indexes = append(indexes, index)
+		j.trades = append(j.trades, &client.Trade{Entry: client.Entry{Position: position, ID: m.ID(index), Time: saved}, Roster: j.block.Header.Roster})
+	}
+	ciphertexts, err := j.ciphertexts(m)
+	switch {
+	case err != nil:
+		j.unopened, j.lost = err, true
+	case j.lock.lacking != nil:
+		j.unopened, j.lost = j.lock.lacking, j.lock.lost
+	default:
+		j.err = j.open(m, indexes, ciphertexts)
+	}
+}
+
+func (j *job) manifest() *batch.Manifest {
+	certificate := &j.block.Body.Entries[j.entry].Certificate
+	for _, s := range j.sources {
+		for m := range s.manifests(j.listed, certificate.Batch) {
+			if certificate.Matches(j.scope.Ledger, &m.Header) && m.Check(j.scope) == nil {
+				return m
+			}
+		}
+	}
+	return nil
+}
+
+func (j *job) ciphertexts(m *batch.Manifest) ([][]byte, error) {
+	var columns []batch.Column
+	var seats quorum.Seats
+	for _, s := range j.sources {
+		for checked := range s.columns(j.listed, j.block.Body.Entries[j.entry].Certificate.Batch, m) {
+			for _, column := range checked {
+				seats.Add(column.Seat)
+			}
+			columns = append(columns, checked...)
+			if seats.Len() >= j.scope.Size.Threshold() {
+				return batch.Ciphertexts(m, columns)
+			}
+		}
+	}
+	return nil, code.Damaged.Errorf("the folders have good columns of %d pools for it, and it takes %d; add other pools' folders and archives", seats.Len(), j.scope.Size.Threshold())
+}
+
+// open gives each trade its verdict. The key and the ciphertext are beyond doubt, so a trade that fails is its author's fault.
+func (j *job) open(m *batch.Manifest, indexes []int, ciphertexts [][]byte) error {
+	attempts, encoded := make([]share.Attempt, len(indexes)), make([]group.Encoded, len(indexes))
+	for i, index := range indexes {
+		attempts[i] = share.Attempt{Commitment: new(m.At(index)), Ciphertext: ciphertexts[index], Recipient: j.lock.recipient}
+		encoded[i] = attempts[i].Commitment.R
+	}
+	points, valid, shared := make([]group.Point, len(indexes)), make([]bool, len(indexes)), make([]group.Encoded, len(indexes))
+	group.DecodeEach(encoded, points, valid)
+	if i := slices.Index(valid, false); i >= 0 {
+		return code.BadBatch.Errorf("a quorum acknowledged trade %d, whose point is not in the group; pass over its batch with --from", j.trades[i].Position)
+	}
+	group.MulEach(j.lock.vault, points, shared)
+	for i := range attempts {
+		attempts[i].Shared = shared[i]
+	}
+	j.lock.opener.OpenEach(j.scope, attempts)
+	for i, t := range j.trades {
+		switch a := &attempts[i]; {
+		case a.Err == nil:
+			t.Author, t.From, t.To, t.Body = a.Trade.Author, a.Trade.From(), a.Trade.To, a.Trade.Body
+		case errors.Is(a.Err, code.MalformedTrade):
+			t.Malformed = true
+		default:
+			return code.Internal.Errorf("trade %d has no verdict: %v", t.Position, a.Err)
+		}
+	}
+	return nil
+}
