@@ -122,8 +122,15 @@ func (p *play) killTheAgent() {
 		status, answer := a.post(o, mustTimeout)
 		receipt, err := m.Ledger().VerifyReceipt(answer)
 		p.record.saw("agent's receipt", "P54", unless(status == http.StatusOK && err == nil, "%d: %s", status, answer))
-		if err == nil {
-			p.load.received(o.draft, receipt)
+		if err != nil {
+			return
 		}
+		// The agent's receipt may be short, and only the full one names the holders that the judge counts.
+		full, err := m.WithTimeout(mustTimeout).Lookup(context.Background(), receipt.ID)
+		if err == nil {
+			err = unless(full.Position == receipt.Position && full.Height == receipt.Height, "it has position %d, and the full one %d", receipt.Position, full.Position)
+			p.load.received(o.draft, full)
+		}
+		p.record.saw("agent's receipt in full", "P1 P54", err)
 	})
 }
