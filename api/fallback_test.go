@@ -98,3 +98,22 @@ func TestAGatewayLearnsWhyAFallbackIsDialled(t *testing.T) {
 		}
 	})
 }
+
+// The connection opens, as it does at a proxy or at a process that is paused, but the hello has no answer.
+func TestAnUnansweredHelloIsSilenceUnlessAGatewayMayHoldIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for kind, want := range map[Fallback]bool{noFallback: true, FromSilence: true, FromSlowness: false} {
+			c := NewClientOver(func(context.Context, string) (net.Conn, error) {
+				near, _ := net.Pipe()
+				return near, nil
+			}, Audience{}, "gateway:1")
+			ctx, cancel := context.WithTimeout(kind.Mark(t.Context()), time.Second)
+			c.Status(ctx)
+			cancel()
+			if since, _ := c.Pulse(); since.IsZero() == want {
+				t.Errorf("after a dial of kind %d, the gateway has owed a sign of life since %v", kind, since)
+			}
+			c.HangUp()
+		}
+	})
+}

@@ -34,8 +34,7 @@ type transport struct {
 	address  string
 	dialer   pin.Dialer
 	httpOnly atomic.Bool  // a handshake has shown that the other end, such as a proxy, has no frames
-	received atomic.Int64 // bytes, on all connections
-	pulse    frames.Pulse
+	pulse    frames.Pulse // of all connections
 
 	mu    sync.Mutex
 	links []*link
@@ -69,21 +68,27 @@ func (t *transport) NewClientStream(ctx context.Context, spec connect.Spec) (con
 }
 
 // connect dials the gateway, and offers it the given protocols.
-func (t *transport) connect(ctx context.Context, protocols []string) (*tls.Conn, error) {
+func (t *transport) connect(ctx context.Context, protocols []string, fallback Fallback) (*tls.Conn, error) {
 	config := pin.Client(func(key sign.PublicKey) bool { return key == t.gateway })
-	config.NextProtos = protocols
-	began := time.Now()
-	t.pulse.Asked(began)
+	config.NextProtos = slices.Concat(protocols, fallback.marks())
+	t.pulse.Ask()
 	raw, err := t.dialer.Open(ctx, t.address, pin.DialTimeout)
 	if err != nil {
 		return nil, err
 	}
-	t.pulse.Answered(time.Since(began))
+	t.pulse.Reached()
+	// A proxy, or the kernel of a process that hangs, also takes a connection. So the hello
+	// must be answered too, unless it is of the kind that a gateway holds while trades are late.
+	answered := func() {}
+	if fallback != FromSlowness {
+		answered = t.pulse.Ask()
+	}
 	conn, err := pin.Handshake(ctx, raw, t.address, config)
 	if err != nil {
 		return nil, err
 	}
-	conn.NetConn().(*pin.Limited).Count(&t.received)
+	answered()
+	conn.NetConn().(*pin.Limited).Count(&t.pulse.Received)
 	return conn, nil
 }
 
@@ -135,7 +140,7 @@ func (t *transport) release(l *link) {
 
 func (t *transport) open(ctx context.Context, l *link) {
 	defer close(l.opened)
-	conn, err := t.connect(ctx, slices.Concat(allProtocols, l.fallback.marks()))
+	conn, err := t.connect(ctx, allProtocols, l.fallback)
 	if l.fallback != noFallback && declined(err) {
 		err = ErrDeclined
 	}
@@ -199,7 +204,7 @@ func (t *transport) overHTTP() connect.Transport {
 	}
 	t.pool = newPool(&http.Transport{
 		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := t.connect(ctx, httpProtocols)
+			conn, err := t.connect(ctx, httpProtocols, noFallback)
 			if err != nil {
 				return nil, err
 			}

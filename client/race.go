@@ -105,8 +105,8 @@ type lane struct {
 // Of the lanes that are ready, the one that has waited longest goes first.
 func (r *race) start(now time.Time) *lane {
 	hedgeAt, full := r.hedgeAt(now)
-	escaping := full && r.mayEscape(now)
-	if full && now.Before(hedgeAt) && !escaping {
+	early, stranded := full && now.Before(hedgeAt), full && r.stranded(now)
+	if early && !stranded {
 		return nil
 	}
 	r.windows.mu.Lock()
@@ -138,11 +138,12 @@ func (r *race) start(now time.Time) *lane {
 		return x.resumeAt.Compare(y.resumeAt)
 	})
 	for _, l := range ready {
-		if escaping {
-			return r.escapeTo(l, now)
+		paid := stranded && r.payToEscape(l, now)
+		if !paid && !early {
+			paid = r.pay(l, full, now)
 		}
-		paid := r.pay(l, full, now)
 		if paid {
+			l.escape = stranded
 			return r.begin(l, full, now)
 		}
 	}
@@ -158,7 +159,7 @@ func (r *race) begin(l *lane, hedge bool, now time.Time) *lane {
 	if l != &r.lanes[0] {
 		l.fallback = r.hopeful(now) || l.gateway == d.gateway && !d.paid
 	}
-	l.running, l.hedge, l.escape, l.began = true, hedge, false, now
+	l.running, l.hedge, l.began = true, hedge, now
 	l.health[r.duty].begin()
 	w.calls, w.calledAt = w.calls+1, now
 	return l
@@ -296,11 +297,8 @@ func (r *race) spend(keep float64, now time.Time) bool {
 func (r *race) pause(now time.Time) time.Duration {
 	// Nothing signals that the budget has a token, so a call looks, but ever less often: a busy process may have thousands waiting.
 	pause := min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
-	longest := r.patience
-	if at := r.escapeAt(now); now.Before(at) {
-		longest = min(longest, at.Sub(now))
-	}
-	if at, full := r.hedgeAt(now); full && now.Before(at) && !r.mayEscape(now) {
+	longest := min(r.escapePause(now), r.patience)
+	if at, full := r.hedgeAt(now); full && now.Before(at) {
 		return min(at.Sub(now), longest)
 	}
 	pause = min(pause, longest)

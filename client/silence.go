@@ -6,6 +6,7 @@ package client
 // own, so hedges that came to nothing on a slow ledger do not keep a member at a dead gateway.
 
 import (
+	"slices"
 	"time"
 )
 
@@ -54,22 +55,40 @@ func (r *race) escapeAt(now time.Time) (at time.Time) {
 	return at
 }
 
-// mayEscape reports whether an escape is due, and there is a token for it. A stream's own answers can fill the link, and so delay a ping's.
-func (r *race) mayEscape(now time.Time) bool {
+// stranded reports whether an escape is due. A stream's own answers can fill the link, and so delay a ping's.
+func (r *race) stranded(now time.Time) bool {
 	at := r.escapeAt(now)
-	return !at.IsZero() && !now.Before(at) && r.transfer.hold(r.ledger) == 0 && r.ledger.escapes.balance(now) >= 1
+	return !at.IsZero() && !now.Before(at) && r.transfer.hold(r.ledger) == 0
 }
 
-// escapeTo begins an escape in a lane, and returns that. It returns nil if another call has taken the last token.
-func (r *race) escapeTo(l *lane, now time.Time) *lane {
-	paid := r.ledger.escapes.take(0, now)
-	if !paid {
-		return nil
+// escapePause returns how long a call may sleep and still escape in time. A gateway that has been heard
+// can fall silent later, which nothing signals. So a young call looks now and then.
+func (r *race) escapePause(now time.Time) time.Duration {
+	switch at := r.escapeAt(now); {
+	case now.Before(at):
+		return at.Sub(now)
+	case r.lanes[0].pulse != nil && now.Sub(r.began) < 2*r.patience:
+		return r.patience / 8
 	}
-	r.escapes++
-	r.begin(l, true, now)
-	l.escape = true
-	return l
+	return r.patience
+}
+
+// payToEscape takes a token, and reports whether there was one. It is free to follow another call, which
+// the next gateway has served during the silence. So a member's calls that are stuck together need few tokens.
+func (r *race) payToEscape(next *lane, now time.Time) bool {
+	served := next.health[r.duty].get().won
+	follows := !slices.ContainsFunc(r.lanes, func(l lane) bool {
+		owedSince, _ := l.readPulse()
+		return l.running && !served.After(later(owedSince, l.began))
+	})
+	if follows {
+		return true
+	}
+	paid := r.ledger.escapes.take(0, now)
+	if paid {
+		r.escapes++
+	}
+	return paid
 }
 
 // noteEscape gives the call's escapes back if the first gateway has stayed silent until another served the call.

@@ -42,7 +42,9 @@ func (g *pingedGateway) set(pong, answer time.Duration) {
 func (g *pingedGateway) submit() (time.Duration, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.pingedAt = time.Now()
+	if g.pingedAt.IsZero() || time.Since(g.pingedAt) >= g.pong {
+		g.pingedAt = time.Now()
+	}
 	g.attempts++
 	return g.answer, nil
 }
@@ -109,6 +111,25 @@ func TestEachSilentGatewayCostsTheSameShortWait(t *testing.T) {
 				t.Fatalf("beside three silent gateways a trade took %v", wait)
 			}
 		}
+	})
+}
+
+// The member has more calls at the silent gateway than it has tokens.
+func TestCallsThatAreStuckTogetherFollowTheFirstToEscape(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, gateways := pingingMember(4)
+		gateways[0].set(time.Hour, time.Hour)
+		m.ledger.budget.credit(-budgetReserve, time.Now())
+		m.ledger.usual[saving].estimate.Store(int64(time.Second)) // so that no hedge is free
+		var calls sync.WaitGroup
+		for range spreadAbove {
+			calls.Go(func() {
+				if wait := tradeEvery(t, m, 0, 1)[0]; wait > escapeAfter+2*usual+time.Second/8 {
+					t.Errorf("a trade took %v", wait)
+				}
+			})
+		}
+		calls.Wait()
 	})
 }
 

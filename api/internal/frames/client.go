@@ -18,8 +18,10 @@ const (
 	maxSilence    = 3
 	// idleTimeout is well below a server's, so that no call meets the server's closing.
 	idleTimeout = 5 * time.Minute
-	// quietAfter is how long a connection must have been unused for its next call to go behind a ping.
+	// quietAfter is how long a server must have said nothing for the next call to go behind a ping.
 	quietAfter = 100 * time.Millisecond
+	// recheckAfter is when such a call is followed by one more ping if it is still open, in case the server has died meanwhile.
+	recheckAfter = 500 * time.Millisecond
 )
 
 var (
@@ -43,8 +45,8 @@ type Client struct {
 	heard   bool   // since the watchdog last looked
 	silence int    // looks in a row that found nothing heard
 
-	usedAt   time.Time // when a call last ended
-	pingedAt time.Time // when a ping went ahead of a call, or zero once anything has been heard
+	heardAt time.Time // when the last frame came, if there is a pulse
+	ponged  func()    // tells the pulse; nil unless it is owed a sign of life
 }
 
 // A call's fields belong to the goroutine that reads, until that has set done.
@@ -109,6 +111,10 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 	if err != nil {
 		return err
 	}
+	if c.pingIfQuiet() {
+		recheck := time.AfterFunc(recheckAfter, func() { c.pingIfQuiet() })
+		defer recheck.Stop()
+	}
 	err = c.request(waiting, id, procedure, token, encode)
 	sent := err == nil
 	if sent {
@@ -118,7 +124,6 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 	c.mu.Lock()
 	delete(c.calls, id)
 	done, broken := mine.done, c.err
-	c.usedAt = time.Now()
 	c.mu.Unlock()
 	switch {
 	case done && mine.err != nil:
@@ -163,22 +168,31 @@ func (c *Client) request(ctx context.Context, id uint32, procedure, token string
 	if err != nil {
 		return err
 	}
-	c.pingIfQuiet()
 	h := header{kind: kindRequest, procedure: uint8(len(procedure)), token: uint8(len(token)), call: id}
 	return c.out.send(ctx, h, procedure+token, body)
 }
 
-// pingIfQuiet pings ahead of a call that is alone. Behind another call, a ping would wait for the server to read that.
-func (c *Client) pingIfQuiet() {
+// pingIfQuiet pings a server that has not been heard lately, unless it owes a pong already. It reports whether it did.
+func (c *Client) pingIfQuiet() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pulse == nil || len(c.calls) > 1 || !c.pingedAt.IsZero() {
+	if c.pulse == nil || c.ponged != nil || time.Since(c.heardAt) < quietAfter {
+		return false
+	}
+	c.ponged = c.pulse.Ask()
+	c.out.add(math.MaxInt, header{kind: kindPing}, "", nil)
+	return true
+}
+
+// noteHeard tells the pulse that a frame has come. The caller holds mu.
+func (c *Client) noteHeard() {
+	if c.pulse == nil {
 		return
 	}
-	if now := time.Now(); now.Sub(c.usedAt) >= quietAfter {
-		c.pingedAt = now
-		c.pulse.Asked(now)
-		c.out.add(math.MaxInt, header{kind: kindPing}, "", nil)
+	c.heardAt = time.Now()
+	if c.ponged != nil {
+		c.ponged()
+		c.ponged = nil
 	}
 }
 
@@ -201,12 +215,7 @@ func (c *Client) take(h header) error {
 	}
 	c.mu.Lock()
 	c.heard = true
-	if !c.pingedAt.IsZero() {
-		c.pulse.Answered(time.Since(c.pingedAt))
-		c.pingedAt = time.Time{}
-	} else if c.pulse != nil {
-		c.pulse.heard()
-	}
+	c.noteHeard()
 	to := c.calls[h.call]
 	c.mu.Unlock()
 	size := int(h.size)
