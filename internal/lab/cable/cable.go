@@ -103,8 +103,11 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(l.panel, c, ""), nil
+	return l.panel.Adopt(c), nil
 }
+
+// Adopt passes a connection through the panel that has been accepted elsewhere.
+func (p *Panel) Adopt(c net.Conn) net.Conn { return newConn(p, c, "") }
 
 // await reports whether the way to an address is open before stop is closed.
 func (p *Panel) await(address string, stop <-chan struct{}) bool {

@@ -110,3 +110,22 @@ func TestADistanceHoldsBothWays(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionKeepsItsDistanceInAnotherPanel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		first := newConn(NewPanel(), nil, "")
+		first.distance.Store(int64(time.Second))
+		near, far := net.Pipe()
+		adopted := NewPanel().Adopt(near)
+		go far.Write(append(first.Preface(), "hello"...))
+		got := make([]byte, len("hello"))
+		if _, err := io.ReadFull(adopted, got); err != nil || string(got) != "hello" {
+			t.Fatalf("read %q, %v", got, err)
+		}
+		began := time.Now()
+		adopted.Write([]byte("x"))
+		if far.Read(got); time.Since(began) != time.Second {
+			t.Errorf("the answer took %v", time.Since(began))
+		}
+	})
+}

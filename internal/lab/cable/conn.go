@@ -43,8 +43,10 @@ func newConn(p *Panel, inner net.Conn, address string) *conn {
 }
 
 // NetConn returns the socket beneath, which an office hands to another process once its own is full of watchers.
-// What that process sends is then neither held back, cut nor counted. The member's end still does so for its own bytes.
 func (c *conn) NetConn() net.Conn { return c.Conn }
+
+// Preface returns what that process's Panel must read first, to know the connection's distance.
+func (c *conn) Preface() []byte { return notice(time.Duration(c.distance.Load())) }
 
 func (c *conn) Read(p []byte) (int, error) {
 	read := c.Conn.Read

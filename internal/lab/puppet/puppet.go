@@ -132,6 +132,9 @@ func RunGateway(ctx context.Context, path string, log io.Writer) error {
 
 // RunOffice is books.RunOffice for a puppet. An office tells no lies, and has no tap.
 func RunOffice(ctx context.Context, path string, log io.Writer) error {
+	if err := os.Setenv(officeVariable, path); err != nil {
+		return err
+	}
 	p := newPuppet(path, liar.Self{}, log)
 	return p.play(ctx, daemon.Options{Log: log, Sockets: p.panel}, books.RunOffice)
 }

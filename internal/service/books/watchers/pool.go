@@ -107,6 +107,9 @@ func (p *Pool) take(ctx context.Context, c *rewound, tracked net.Conn) {
 		return
 	}
 	defer tracked.Close()
+	if wrapper, ok := c.Conn.(interface{ Preface() []byte }); ok {
+		c.unread = append(wrapper.Preface(), c.unread...)
+	}
 	if err := w.hand(socket, c.unread); err != nil && ctx.Err() == nil {
 		p.log.Warn("failed to hand a watcher to another process", "error", err)
 	}

@@ -101,7 +101,11 @@ func (w *worker) hand(socket *net.TCPConn, hello []byte) error {
 }
 
 // RunIfWorker returns at once, unless a Pool has started this process. It then serves that pool's watchers, and exits when the pool does.
-func RunIfWorker() {
+func RunIfWorker() { RunIfWorkerWith(func(c net.Conn) net.Conn { return c }) }
+
+// RunIfWorkerWith is RunIfWorker for a program whose listener wraps its sockets. A wrapper stays behind when its socket
+// is handed over, so the worker calls wrap on each. If the first wrapper has a method Preface, the socket gives those bytes first.
+func RunIfWorkerWith(wrap func(net.Conn) net.Conn) {
 	if len(os.Args) != 2 || os.Args[1] != workerArgument {
 		return
 	}
@@ -110,7 +114,7 @@ func RunIfWorker() {
 	debug.SetGCPercent(workerGarbage)
 	daemon.RelaxTimers()
 	err := daemon.Main(context.Background(), func(ctx context.Context, _ string, o daemon.Options) error {
-		return work(ctx, slog.New(slog.NewJSONHandler(o.Log, nil)))
+		return work(ctx, wrap, slog.New(slog.NewJSONHandler(o.Log, nil)))
 	}, "")
 	if !errors.Is(err, errPoolEnded) {
 		fmt.Fprintf(os.Stderr, "%s is for an office to run: %v\n", workerArgument, err)
@@ -119,7 +123,7 @@ func RunIfWorker() {
 	os.Exit(0)
 }
 
-func work(ctx context.Context, log *slog.Logger) error {
+func work(ctx context.Context, wrap func(net.Conn) net.Conn, log *slog.Logger) error {
 	calls, err := unixConn(os.NewFile(callsFile, "calls"))
 	if err != nil {
 		return err
@@ -147,7 +151,7 @@ func work(ctx context.Context, log *slog.Logger) error {
 			if err != nil {
 				return errPoolEnded
 			}
-			server.Serve(ctx, connections.Track(conn), func() { source.ended.Add(1) })
+			server.Serve(ctx, connections.Track(wrap(conn)), func() { source.ended.Add(1) })
 		}
 	})
 	return tasks.Wait()
