@@ -109,6 +109,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [restored-checks](restored-checks.md) | Which promises, tests and checks had been fitted to failures, and what became of each. |
 | [derived-ids](derived-ids.md) | Why an outbox derives a trade's ID from its order. |
 | [undated-ids](undated-ids.md) | What those IDs cost a dealer as history grows. |
+| [aged-index](aged-index.md) | Why keys with no time or an old one keep no block waiting, and the budget that they share. |
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [a-lost-site](a-lost-site.md) | Why a lost site cost seconds, and how a member tells a silent gateway from a slow one. |
 | [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |

@@ -8,7 +8,7 @@ import (
 	"tidewater.example/sealed/internal/gateway/admission"
 )
 
-// A queryKind is a class of call that waits for the dealers, or for the pacer. Each has a fair queue of its
+// A queryKind is a class of call that waits for the dealers, or for a pacer. Each has a fair queue of its
 // own, so that a crowd of readers holds up neither settlement nor a member who must learn what became of a trade.
 type queryKind int
 
@@ -19,6 +19,7 @@ const (
 	fetchingOne  // an old block, or the registry
 	fetchingPage // of old blocks
 	sendingBulk
+	savingStray
 	queryKinds
 
 	// queues counts a second one of each kind, for old history: see age.
@@ -34,6 +35,7 @@ var queueBounds = [queryKinds]admission.Bounds{
 	fetchingOne:  {Least: 8, Open: 128, Most: 128},
 	fetchingPage: {Least: 8, Open: 16, Most: 16},
 	sendingBulk:  {Least: 8, Open: 8, Most: 8},
+	savingStray:  {Least: 8, Open: 8, Most: 8},
 }
 
 const (

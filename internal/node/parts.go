@@ -168,6 +168,8 @@ type dealer struct {
 	storing    *slots
 	questions  *slots
 	decreeing  *slots // for strangers' decrees
+
+	lookingAhead *slots
 }
 
 // A node starts and stops its parts, routes requests to them, and reports on them.
@@ -219,6 +221,8 @@ func newNode(self sign.PublicKey) *node {
 		storing:    newSlots(openingSlots()),
 		questions:  newSlots(questionSlots()),
 		decreeing:  newSlots(1),
+
+		lookingAhead: newRationedSlots(lookAheadSlots, 1),
 	}
 	return n
 }

@@ -133,7 +133,9 @@
 // to 128 MiB. Tables of 2 MiB or more are left apart until there are 20, which are then merged once, unless false
 // births make them span over 384 MiB; later ones are then linked like small ones. Merged tables have no filter, and
 // hold either IDs or other keys. Their number grows with the trades, by one for each 5 million or so, and Pebble
-// keeps a record of each in memory and reads them all at a start.
+// keeps a record of each in memory and reads them all at a start. Beside a large table, undated IDs go in one of their own.
+//
+// An ID that no list can rule out is looked for in the index. [Store.LookAhead] does that before its block needs the answer.
 //
 // # Key shares
 //

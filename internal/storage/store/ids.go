@@ -18,7 +18,7 @@ import (
 //
 // An ID starts with the time of its birth, and nearly all IDs that are saved or
 // checked were born seconds ago. So each birth has a bucket in memory. If the
-// index has no ID of that birth, which one search shows, the bucket alone can
+// index has few IDs of that birth, which one survey shows, the bucket alone can
 // say that an ID is new. After one whole interval between checkpoints, a bucket
 // is sorted and handed to the index, and dropped unless it is still growing.
 //
@@ -34,6 +34,7 @@ type ids struct {
 	mu         sync.Mutex
 	buckets    map[uint32]*bucket
 	generation int // checkpoints begun so far
+	ahead      lookAhead
 }
 
 const (
@@ -63,12 +64,13 @@ type bucket struct {
 	// Zero, or an index into entries plus one in as many low bits as it takes to
 	// number the slots. The bits above are the hash's, so that a probe for a new ID
 	// seldom touches entries.
-	slots          []uint32
-	slotted        int  // how many of the entries the slots cover
-	asked, partial bool // see ids.complete
-	generation     int  // that of ids when the bucket was made
-	handed         int  // how many of the entries the index has
-	seen           int  // how many there were at the last checkpoint
+	slots      []uint32
+	slotted    int     // how many of the entries the slots cover
+	missed     int     // how many lookups it has failed to answer before its survey
+	survey     *survey // nil until there has been one
+	generation int     // that of ids when the bucket was made
+	handed     int     // how many of the entries the index has
+	seen       int     // how many there were at the last checkpoint
 }
 
 func newIDs(index *index) *ids {
@@ -133,24 +135,6 @@ func (x *ids) newBucket(birth uint32) *bucket {
 	return b
 }
 
-// complete reports whether the index has no ID of a birth that its bucket lacks.
-// It asks the index once, and only when needed: no filter speeds up this search.
-func (x *ids) complete(b *bucket, birth uint32) (bool, error) {
-	if !b.asked {
-		lower := binary.BigEndian.AppendUint32(trades.start(), birth)
-		upper := append(slices.Clone(lower), bytes.Repeat([]byte{0xff}, len(tail{})+1)...)
-		err := x.index.each(lower, upper, func(_, _ []byte) bool {
-			b.partial = true
-			return false
-		})
-		if err != nil {
-			return false, err
-		}
-		b.asked = true
-	}
-	return !b.partial, nil
-}
-
 // add gives IDs the positions from first on, and returns the work that took.
 func (x *ids) add(ids []share.ID, first uint64) (work int) {
 	x.mu.Lock()
@@ -186,11 +170,7 @@ func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
 	if err != nil || len(unsure) == 0 {
 		return err
 	}
-	sought := make([]share.ID, len(unsure))
-	for n, i := range unsure {
-		sought[n] = ids[i]
-	}
-	positions, err := x.index.positionsOf(sought)
+	positions, err := x.index.positionsOf(pick(ids, unsure))
 	if err != nil {
 		return err
 	}
@@ -202,32 +182,81 @@ func (x *ids) find(ids []share.ID, found func(i int, position uint64)) error {
 	return nil
 }
 
+func pick(ids []share.ID, numbers []int) []share.ID {
+	picked := make([]share.ID, len(numbers))
+	for n, i := range numbers {
+		picked[n] = ids[i]
+	}
+	return picked
+}
+
+// findInMemory is find, but returns the numbers of the IDs that only a search for each can settle.
 func (x *ids) findInMemory(ids []share.ID, found func(int, uint64)) (unsure []int, err error) {
+	unsure, due := x.probeBuckets(ids, found)
+	if len(due) == 0 {
+		return unsure, nil
+	}
+	if err := x.surveyAll(due); err != nil {
+		return nil, err
+	}
+	still, _ := x.probeBuckets(pick(ids, unsure), func(n int, position uint64) { found(unsure[n], position) })
+	for k, n := range still {
+		still[k] = unsure[n]
+	}
+	return still, nil
+}
+
+// probeBuckets is findInMemory with no disk. It also returns the buckets whose births are worth a survey.
+func (x *ids) probeBuckets(ids []share.ID, found func(int, uint64)) (unsure []int, due map[uint32]*bucket) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	due = make(map[uint32]*bucket)
 	var places [probeGroup]idPlace
 	for i := range ids {
 		if i%probeGroup == 0 {
 			x.locate(ids[i:min(i+probeGroup, len(ids))], &places)
 		}
 		id, at := &ids[i], places[i%probeGroup]
-		if at.bucket == nil {
-			unsure = append(unsure, i)
-		} else if position := at.bucket.position(at.hash, (*tail)(id[4:])); position != 0 {
+		position, sure := at.answer((*tail)(id[4:]))
+		if !sure {
+			position, sure = x.ahead.positions[*id]
+		}
+		if position != 0 {
 			found(i, position)
-		} else if complete, err := x.complete(at.bucket, id.Birth()); err != nil {
-			return nil, err
-		} else if !complete {
-			unsure = append(unsure, i)
+		}
+		if sure {
+			continue
+		}
+		unsure = append(unsure, i)
+		if b := at.bucket; b != nil && b.survey == nil {
+			b.missed++
+			if b.missed >= missesBeforeSurvey {
+				due[id.Birth()] = b
+			}
 		}
 	}
-	return unsure, nil
+	return unsure, due
 }
 
 // An idPlace is where to probe for an ID. It has no bucket if there is no room for one.
 type idPlace struct {
 	bucket *bucket
 	hash   uint64
+}
+
+// answer returns an ID's position, or 0, and whether the bucket can be sure of that.
+func (at idPlace) answer(t *tail) (position uint64, sure bool) {
+	b := at.bucket
+	if b == nil {
+		return 0, false
+	}
+	if position := b.position(at.hash, t); position != 0 {
+		return position, true
+	}
+	if b.survey == nil || !b.survey.whole {
+		return 0, false
+	}
+	return b.survey.positions[*t], true
 }
 
 // locate readies the buckets of a group of IDs for probing. x.mu is held.
@@ -302,19 +331,41 @@ func (x *ids) retire(cold []coldBucket) error {
 	return nil
 }
 
-// hand gives the index one table with the IDs of the buckets, which are in the order of birth.
+// hand gives the index the IDs of the buckets, which are in the order of birth.
 func (x *ids) hand(cold []coldBucket) error {
-	count := 0
+	if countIDs(cold) == 0 {
+		return nil
+	}
+	defer x.forgetAhead()
+	// One undated ID in each large table would make them all overlap, and have every node rewrite everybody's IDs several times.
+	if dated, undated := cold[:len(cold)-1], cold[len(cold)-1]; undated.birth == share.Undated && x.index.isLarge(countIDs(dated)) {
+		if _, _, err := x.ingest([]coldBucket{x.merger.linkUndated(undated)}, tableEntry{}); err != nil {
+			return err
+		}
+		cold = dated
+	}
+	large := x.index.isLarge(countIDs(cold))
+	first, last, err := x.ingest(cold, x.merger.link(large))
+	if err != nil {
+		return err
+	}
+	return x.merger.added(x.index, first, last, large)
+}
+
+func countIDs(cold []coldBucket) (count int) {
 	for _, c := range cold {
 		count += len(c.entries)
 	}
-	if count == 0 {
-		return nil
+	return count
+}
+
+// ingest gives the index one table with the IDs of the buckets, if they have any, and returns its
+// ends. The table begins with link, unless that is the zero value or does not come first.
+func (x *ids) ingest(cold []coldBucket, link tableEntry) (first, last tableEntry, err error) {
+	if countIDs(cold) == 0 {
+		return first, last, nil
 	}
-	large := x.index.isLarge(count)
-	link := x.merger.link(large)
-	var first, last tableEntry
-	err := x.index.ingest(func(yield func(key, value []byte) bool) {
+	err = x.index.ingest(func(yield func(key, value []byte) bool) {
 		key, value := trades.start(), make([]byte, 0, binary.MaxVarintLen64)
 		var scratch []idEntry
 		for _, c := range cold {
@@ -338,10 +389,7 @@ func (x *ids) hand(cold []coldBucket) error {
 			}
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return x.merger.added(x.index, first, last, large)
+	return first, last, err
 }
 
 // sorted copies the entries into dst in the order of their tails, each tail with its first position. Tails are

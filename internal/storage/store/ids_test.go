@@ -137,6 +137,11 @@ func tablesAfter(t *testing.T, checkpoints, idsEach int) int64 {
 func checkpointIDs(t *testing.T, s *Store, checkpoints, idsEach int) pebble.LevelMetrics {
 	all := make([]share.ID, checkpoints*idsEach)
 	author{make: func(id *share.ID, n int) { born(id, 220_000_000+n/idsEach) }}.fill(newRandom(1), all, 0)
+	return checkpointEach(t, s, all, idsEach)
+}
+
+// checkpointEach is checkpointIDs for any IDs.
+func checkpointEach(t *testing.T, s *Store, all []share.ID, idsEach int) pebble.LevelMetrics {
 	checkpoint := func() {
 		must(t, s.ids.retire(s.ids.cold()))
 		s.index.merging.Wait()

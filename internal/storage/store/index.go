@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/overlay"
 	"tidewater.example/sealed/internal/storage/store/segment"
@@ -125,11 +127,14 @@ func openIndex(fsys disk.FS, dir string, tableBytes int64, log *segment.Log, fau
 
 // idsApart ends a table where the IDs begin. One that went on to the newest IDs would
 // overlap all the older ones, and have them rewritten whenever it is merged.
-func idsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	if bytes.Compare(first, trades.start()) < 0 {
-		end = trades.start()
+// It does the same where the undated IDs begin, so that merging a run of dated ones never rewrites those.
+func idsApart(first []byte) (pebble.SpanPolicy, []byte, error) {
+	for _, end := range [][]byte{trades.start(), binary.BigEndian.AppendUint32(trades.start(), share.Undated)} {
+		if bytes.Compare(first, end) < 0 {
+			return pebble.SpanPolicy{}, end, nil
+		}
 	}
-	return pebble.SpanPolicy{}, end, nil
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // checkSequence fails if Pebble is about to give out sequence numbers that its tables have used. It

@@ -30,7 +30,8 @@ type tableEntry struct{ key, value []byte }
 
 // A merger keeps the tables of IDs few. Only the running checkpoint uses it.
 type merger struct {
-	last tableEntry // of the latest table
+	last        tableEntry // of the latest table
+	lastUndated []idEntry  // one entry of the latest table that has only undated IDs, if there was one
 
 	tables          int        // the large ones since the last run ended
 	least, greatest tableEntry // of those
@@ -45,6 +46,16 @@ func (m *merger) link(large bool) tableEntry {
 		return tableEntry{}
 	}
 	return m.last
+}
+
+// linkUndated adds to undated IDs one of those before them, so that their tables overlap however small they are.
+func (m *merger) linkUndated(c coldBucket) coldBucket {
+	if len(c.entries) == 0 {
+		return c
+	}
+	linked := coldBucket{birth: c.birth, entries: slices.Concat(c.entries, m.lastUndated)}
+	m.lastUndated = []idEntry{c.entries[0]}
+	return linked
 }
 
 // added notes the ends of a table that the index has taken, and has a run merged once it is whole.

@@ -16,6 +16,25 @@ func TestABusyLedgersIDsAreRewrittenOnce(t *testing.T) {
 	}
 }
 
+func TestUndatedIDsHaveNoOthersRewritten(t *testing.T) {
+	t.Parallel()
+	limits := tiny
+	limits.tableBytes = 256 << 10
+	s, err := open(disktest.NewMem(), "/store", limits)
+	must(t, err)
+	defer s.Close()
+	const each, runs = 500, 8
+	all := make([]share.ID, runs*runTables*each)
+	author{make: func(id *share.ID, n int) { born(id, 220_000_000+n/each) }}.fill(newRandom(1), all, 0)
+	for n := 0; n < len(all); n += each {
+		born(&all[n], share.Undated)
+	}
+	index := checkpointEach(t, s, all, each)
+	if times := float64(index.TableBytesCompacted) / float64(index.TablesSize); times > 1.5 || index.TablesCount > 3*runs {
+		t.Errorf("%d runs leave %d tables, and have rewritten each ID %.1f times", runs, index.TablesCount, times)
+	}
+}
+
 // One false birth makes a run span all history, which no single merge may rewrite.
 func TestARunWithAFalseBirthIsNotMergedAtOnce(t *testing.T) {
 	t.Parallel()

@@ -21,6 +21,7 @@ type tableDisk struct {
 	disk.FS
 	bytes, delay atomic.Int64
 	broken       atomic.Bool
+	beforeRead   atomic.Pointer[func()]
 }
 
 type watchedTable struct {
@@ -39,6 +40,9 @@ func (d *tableDisk) Open(path string, opts ...vfs.OpenOption) (disk.File, error)
 func (f watchedTable) ReadAt(p []byte, at int64) (int, error) {
 	if f.disk.broken.Load() {
 		return 0, syscall.EIO
+	}
+	if hook := f.disk.beforeRead.Load(); hook != nil {
+		(*hook)()
 	}
 	f.disk.bytes.Add(int64(len(p)))
 	time.Sleep(time.Duration(f.disk.delay.Load()))
