@@ -34,6 +34,9 @@ The design had each dealer keep only its own dealing, until somebody ran `sealed
 
 A dealing takes no randomness: its polynomial is a hash of the share. So a dealer that restarts makes the same one, nothing must reach the disk before it is served, and two copies of a deposit agree wherever they overlap.
 
+A node first read its file by the checksum, like any other. Adding it to the test that flips a bit in every file of every node raised the question of what that meant: once the epoch was over, one bad bit
+on each node would have cost them all the deposit. A node now keeps the dealings that still prove themselves, and gathers the rest.
+
 The ledger cannot see that an operator has lost its key. It sees only whether that key still stands beside some node, and "usable" goes by that. `open-deposit --check` is the operator's own test, and writes no secret.
 
 ## Salvage

@@ -143,6 +143,9 @@ func newAgedCluster(t *testing.T) *cluster {
 			if len(old) > 0 || len(c.files(p, "scrub")) == 0 {
 				return fmt.Errorf("%s still has %v, or has not scrubbed", p.Name, old)
 			}
+			if len(c.files(p, "deposit-1")) == 0 {
+				return fmt.Errorf("%s has no deposit yet", p.Name)
+			}
 		}
 		return nil
 	})

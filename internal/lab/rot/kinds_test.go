@@ -64,6 +64,7 @@ var fileKinds = []fileKind{
 	{name: "places of the key", pattern: "places", fate: changing},
 	{name: "places of the data folder", pattern: "key.folders", fate: changing},
 	{name: "mark against backups", pattern: "CACHEDIR.TAG", fate: changing},
+	{name: "deposit", pattern: "deposit-*", fate: changing},
 	{name: "scrub cursor", pattern: "scrub", fate: changing},
 
 	{name: "key lock", pattern: "key.lock", fate: empty},

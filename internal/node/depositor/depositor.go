@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -165,11 +166,26 @@ func (p *Depositor) open(epoch uint64) *deposit.Deposit {
 	return d
 }
 
+// checksumSize is what [disk.WithChecksum] puts in front of a file's content.
+const checksumSize = 4
+
+// Read returns the deposit in a file. It goes by the proofs and not by the checksum, so that damage costs only the dealings that it hits.
+func Read(fsys disk.FS, path string, g *genesis.Genesis) (*deposit.Deposit, error) {
+	f, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, checksumSize+deposit.MaxBytes))
+	if err != nil {
+		return nil, err
+	}
+	return deposit.Parse(g, data[min(checksumSize, len(data)):])
+}
+
 func (p *Depositor) load(epoch uint64) *deposit.Deposit {
-	if data, err := disk.Load(p.FS, p.path(epoch)); err == nil {
-		if d, err := deposit.Parse(p.Genesis, data); err == nil && d.Committee.Epoch == epoch {
-			return d
-		}
+	if d, err := Read(p.FS, p.path(epoch), p.Genesis); err == nil && d.Committee.Epoch == epoch {
+		return d
 	}
 	c, err := p.Committee(epoch)
 	if err != nil {
@@ -186,7 +202,7 @@ func (p *Depositor) keep(d *deposit.Deposit) error {
 		return nil
 	}
 	path, data := p.path(d.Committee.Epoch), d.Encode()
-	if found, err := disk.Read(p.FS, path); err == nil && bytes.Equal(found, data) {
+	if found, err := disk.Read(p.FS, path); err == nil && bytes.Equal(found, data) && disk.Verify(p.FS, path) == nil {
 		return nil
 	}
 	err := disk.Replace(p.FS, path, data)
@@ -200,7 +216,7 @@ func (p *Depositor) keep(d *deposit.Deposit) error {
 func (p *Depositor) gather(ctx context.Context, epochs []uint64) {
 	for _, epoch := range epochs {
 		d := p.open(epoch)
-		if d == nil {
+		if d == nil || ctx.Err() != nil {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
