@@ -52,7 +52,7 @@ var (
 	postgres = &dialect{
 		insert: "INSERT",
 		types: strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;",
-			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;"),
+			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;", "{clustered}", "", "{each offset}", "json_array_elements_text(CAST(p.offsets AS json))"),
 		hasSchema:  `SELECT to_regclass('office') IS NOT NULL`,
 		parameter:  func(n int) string { return fmt.Sprint("$", n) },
 		among:      func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
@@ -68,8 +68,9 @@ var (
 			ALTER TABLE office REPLICA IDENTITY FULL; END IF; END $$`,
 	}
 	sqlite = &dialect{
-		insert:    "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
-		types:     strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", "", "{uncompressed totals}", ""),
+		insert: "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
+		types: strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", "",
+			"{uncompressed totals}", "", "{clustered}", "WITHOUT ROWID", "{each offset}", "json_each(p.offsets)"),
 		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter: func(int) string { return "?" },
 		among: func(positions []int64) (string, any) {
@@ -99,6 +100,7 @@ type Books struct {
 	reading   *semaphore.Weighted // the readers' connections
 	returns   returns
 	writing   sync.Mutex
+	wary      map[string]int            // by table, the commits that are left of a warySpell; guarded by writing
 	fault     atomic.Pointer[error]     // the first that was ErrUnsound
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe
 	unchecked atomic.Uint64             // the head's, as of the last commit
@@ -121,7 +123,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
-	b := &Books{Zone: time.UTC, ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
+	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
 	if err := b.connect(database); err != nil {

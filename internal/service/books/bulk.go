@@ -1,47 +1,121 @@
 package books
 
-// PostgreSQL takes rows far faster by COPY than by statements, which makes up for what the sums cost.
+// PostgreSQL takes rows far faster by COPY than by statements.
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
-// leastCopy is the fewest rows that are worth the round trips of a COPY.
-const leastCopy = 64
+const (
+	// leastCopy is the fewest rows that are worth the round trips of a COPY.
+	leastCopy = 64
+	// warySpell is for how many commits after a repeated deal the office looks each deal up before it copies it.
+	// Looking costs a quarter of a commit, and a COPY that meets a repeat is done twice.
+	warySpell = 16
+)
 
 // copyRows adds rows of one table, without those whose deal it has already, and returns how many it has added.
 func (v *view) copyRows(rows []row) (added int, err error) {
-	table := rows[0].table()
+	table, offered := rows[0].table(), len(rows)
 	if uniqueDeal(rows[0]) != nil {
+		if v.wary[table] == 0 {
+			if copied, err := v.tryCopy(rows); copied || err != nil {
+				return offered, err
+			}
+		}
 		if rows, err = v.withoutRepeats(rows); err != nil {
 			return 0, err
 		}
+		v.wary[table] = max(v.wary[table]-1, 0)
+		if len(rows) < offered {
+			v.wary[table] = warySpell
+		}
 	}
-	columns, err := v.columns(table)
-	if err != nil {
-		return 0, err
-	}
-	var values []any
-	err = v.conn.Raw(func(driver any) error {
-		_, err := driver.(*stdlib.Conn).Conn().CopyFrom(v.ctx, pgx.Identifier{table}, columns, pgx.CopyFromSlice(len(rows), func(i int) ([]any, error) {
-			if i%maxInsert == 0 {
-				v.progress()
-			}
-			values = appendValues(values[:0], rows[i])
-			return values, nil
-		}))
-		return err
-	})
-	const uniqueViolation = "23505"
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == uniqueViolation {
+	err = v.copyInto(table, rows)
+	if isRepeat(err) {
 		return 0, v.damaged("the indexes of %s disagree", table)
 	}
 	return len(rows), err
+}
+
+func isRepeat(err error) bool {
+	const uniqueViolation = "23505"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == uniqueViolation
+}
+
+// tryCopy adds all the rows, or none if any repeats a deal.
+func (v *view) tryCopy(rows []row) (copied bool, _ error) {
+	if err := v.exec(`SAVEPOINT before_copy`); err != nil {
+		return false, err
+	}
+	err := v.copyInto(rows[0].table(), rows)
+	if isRepeat(err) {
+		return false, v.exec(`ROLLBACK TO before_copy`)
+	}
+	return err == nil, err
+}
+
+func (v *view) copyInto(table string, rows []row) error {
+	const header = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00" // the signature, no flags and no extension
+	return v.conn.Raw(func(driver any) error {
+		data := &copyData{rows: rows, unread: []byte(header), progress: v.progress}
+		_, err := driver.(*stdlib.Conn).Conn().PgConn().CopyFrom(v.ctx, data, `COPY `+table+` FROM STDIN (FORMAT binary)`)
+		return err
+	})
+}
+
+// copyData encodes rows in COPY's binary format as they are read, and so while the server stores the earlier ones.
+type copyData struct {
+	rows           []row
+	buffer, unread []byte
+	progress       func()
+}
+
+func (c *copyData) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		c.progress()
+		for c.buffer = c.buffer[:0]; len(c.rows) > 0 && len(c.buffer) < len(p)/2; c.rows = c.rows[1:] {
+			c.buffer = appendTuple(c.buffer, c.rows[0].fields())
+		}
+		c.unread = c.buffer
+	}
+	if len(c.unread) == 0 {
+		return 0, io.EOF
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func appendTuple(data []byte, fields []any) []byte {
+	const null = 1<<32 - 1
+	length := func(n int, isNull bool) []byte {
+		if isNull {
+			return binary.BigEndian.AppendUint32(data, null)
+		}
+		return binary.BigEndian.AppendUint32(data, uint32(n))
+	}
+	data = binary.BigEndian.AppendUint16(data, uint16(len(fields)+1))
+	for _, field := range fields {
+		switch f := field.(type) {
+		case *int64:
+			data = binary.BigEndian.AppendUint64(length(8, false), uint64(*f))
+		case *string:
+			data = append(length(len(*f), false), *f...)
+		case *optional:
+			data = append(length(len(*f), *f == ""), *f...)
+		case *[]byte:
+			data = append(length(len(*f), *f == nil), *f...)
+		}
+	}
+	return binary.BigEndian.AppendUint64(length(8, false), uint64(checksumOf(fields...)))
 }
 
 func (v *view) withoutRepeats(rows []row) ([]row, error) {
@@ -57,13 +131,4 @@ func (v *view) withoutRepeats(rows []row) ([]row, error) {
 		seen[string(uniqueDeal(r))] = true
 		return repeats
 	}), err
-}
-
-func (v *view) columns(table string) ([]string, error) {
-	none, err := v.tx.QueryContext(v.ctx, `SELECT * FROM `+table+` WHERE false`)
-	if err != nil {
-		return nil, err
-	}
-	defer none.Close()
-	return none.Columns()
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
@@ -19,10 +20,9 @@ import (
 // removes, and never computes one from the tables, so no later write covers up damage.
 type edit struct {
 	*view
-	changes  map[list]int64
-	named    []naming // the trades that it adds to members' lists
-	repeats  []row    // the changes for the acceptances that deals has not taken
-	comeback int64    // the number of one that it posts, or zero
+	changes   map[list]int64
+	repeats   []row  // the changes for the acceptances that deals has not taken
+	committed func() // unless nil, it is called once the edit is, and before anybody is told
 }
 
 func newEdit(v *view) *edit { return &edit{view: v, changes: make(map[list]int64)} }
@@ -44,13 +44,13 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 		if err := do(e); err != nil {
 			return err
 		}
-		e.sumMembers(position)
 		return e.storeSums()
 	})
 	if err == nil {
-		b.members.add(e.named, e.head.position)
+		if e.committed != nil {
+			e.committed()
+		}
 		b.unchecked.Store(uint64(e.head.unchecked))
-		b.returns.posted.Store(max(b.returns.posted.Load(), e.comeback))
 		b.advance(uint64(e.head.position))
 	}
 	return err
@@ -60,6 +60,13 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 func (b *Books) commit(ctx context.Context, batch []*posting) error {
 	first, last := batch[0].trade.position, batch[len(batch)-1].trade.position
 	err := b.write(ctx, func(e *edit) error {
+		var listing sync.WaitGroup // beside the database's work
+		defer listing.Wait()
+		listing.Go(func() {
+			for _, p := range batch {
+				b.members.add(&p.trade)
+			}
+		})
 		if e.head.unchecked > 0 {
 			if err := e.replaceUnchecked(batch); err != nil {
 				return err
@@ -247,9 +254,7 @@ func (e *edit) remove(r row) error {
 // count adds a row to the sums of its lists, or with a sign of -1 takes it out.
 func (e *edit) count(r row, sign int64) {
 	var checksum int64
-	if t, isTrade := r.(*trade); isTrade {
-		e.named = t.appendNamings(e.named) // only a trade that names nobody is ever taken out
-	} else {
+	if _, isTrade := r.(*trade); !isTrade { // whose list has no use for it
 		checksum = checksumOf(r.fields()...)
 	}
 	r.enter(checksum, func(l list, term int64) { e.changes[l] = plus(e.changes[l], sign*term) })

@@ -13,7 +13,11 @@ import (
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
-const MaxCommit = maxCommit
+const (
+	MaxCommit = maxCommit
+	MaxNews   = maxNews
+	RollEvery = rollEvery
+)
 
 // Commit adds trades with the verdicts given, which spares a test from signing millions.
 func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []deal.Verdict) error {
@@ -32,10 +36,10 @@ func (b *Books) RollUp(ctx context.Context, target uint64) (err error) {
 	return err
 }
 
-const RollEvery = rollEvery
+func (b *Books) StoreStretches(ctx context.Context) error { return b.storeStretches(ctx) }
 
-func (b *Books) KeepTotals(ctx context.Context) error {
-	return b.keepTotals(ctx, slog.New(slog.DiscardHandler))
+func (b *Books) KeepUp(ctx context.Context) error {
+	return b.keepUp(ctx, slog.New(slog.DiscardHandler))
 }
 
 // Select returns the rows of a query as text.
@@ -124,9 +128,9 @@ func (b *Books) MakeVersion2() error {
 			return err
 		}
 		for _, t := range trades {
-			for _, n := range t.appendNamings(nil) {
-				l := ofMember(n.member, n.position)
-				e.changes[l] = plus(e.changes[l], checksumOf(&n.position))
+			for _, name := range t.members() {
+				l := list{name: "member", member: name}
+				e.changes[l] = plus(e.changes[l], checksumOf(&t.position))
 			}
 		}
 		var back comeback

@@ -25,8 +25,8 @@ const modulus = 1 << 62
 func plus(a, b int64) int64 { return (a + b) & (modulus - 1) }
 
 const (
-	// stretchBits is the shift with which the indexes by member begin. Were they by name first, each of 40,000 members would
-	// have a page of its own being filled, and a commit would write them all. The price is one look-up for each stretch.
+	// stretchBits gives the positions of one stretch, for which each member has one list of its trades. Were the lists by name alone,
+	// each member would have a page of its own being filled. The price is one look-up for each stretch.
 	stretchBits = 20
 	// runBits gives the positions of one list by position.
 	runBits = 16
@@ -39,10 +39,6 @@ var (
 	// totalList repeats office.grand_total, and so shows that the table of sums is of the same moment.
 	totalList = list{name: "total"}
 )
-
-func ofMember(name string, position int64) list {
-	return list{name: "member", major: position >> stretchBits, member: name}
-}
 
 func byDelivery(of row, d delivery) list {
 	return list{name: of.table(), major: d.class, minor: d.start}
@@ -127,30 +123,6 @@ func (v *view) leftOut() (refused []int64, lacked officeapi.Set, _ error) {
 		return nil, nil, err
 	}
 	return refused, lacked.With(lost...), v.checkSum(sum, leftOutList, 0)
-}
-
-// ownPositions returns those of a member's trades, in order, from one position to another of the same stretch.
-func (v *view) ownPositions(member string, first, last int64) (own []int64, _ error) {
-	if recent := v.members[first>>stretchBits]; recent != nil && !v.trusting {
-		return recent.between(member, first, last), nil
-	}
-	if !v.trusting && !ofMember(member, first).stored(v.head.position) { // it would be in memory if it had any trade
-		return nil, nil
-	}
-	const inStretch = `SELECT position FROM trades WHERE position >> 20 = $1`
-	var position, sum int64
-	whole := ofMember(member, first)
-	err := v.query(inStretch+` AND author = $2 UNION ALL `+inStretch+` AND counterparty = $2`, []any{whole.major, member}, []any{&position}, func() {
-		sum = plus(sum, checksumOf(&position))
-		if position >= first && position <= last {
-			own = append(own, position)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(own)
-	return slices.Compact(own), v.checkSum(sum, whole, 0)
 }
 
 // rowsAt returns the rows that a table has at some positions. blank says which table that is.

@@ -1,161 +1,154 @@
 package books
 
-// Each member's part of a stretch is a list, with a sum. Moving two of those sums for every deal would cost as much as all its rows.
-// So the lists of the latest stretches are in memory, and are read there. Each sum is stored once, some way into the next stretch.
+// An index of trades by member would take two random insertions for each deal, which cost more than all else in a commit.
+// So the members' lists of the latest stretch are in memory, and parties.go writes each stretch once it is full.
 
 import (
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
 )
 
-const (
-	// The members are dealt into memberGroups. One group's sums are stored every groupEvery positions, so that no commit stores them all.
-	memberGroups = 256
-	groupEvery   = 1 << 9
-)
-
-func groupOf(member string) int64 { return int64(xxhash.Sum64String(member) % memberGroups) }
-
-// storedAt returns the position from which sums has the lists of a group for a stretch.
-func storedAt(stretch, group int64) int64 { return (stretch+1)<<stretchBits + group*groupEvery }
-
-// stored reports whether sums has a member's list once the books have reached a position.
-func (l list) stored(position int64) bool {
-	return position >= storedAt(l.major, 0) && position >= storedAt(l.major, groupOf(l.member))
-}
-
-// A naming says that a trade is in a member's list.
-type naming struct {
-	member   string
-	position int64
-}
-
-func (t *trade) appendNamings(to []naming) []naming {
-	for _, name := range []optional{t.author, t.counterparty} {
-		if name != "" {
-			to = append(to, naming{string(name), t.position})
-		}
-	}
-	return to
-}
-
-// A stretch is the members' lists for one stretch. A trade from a member to itself is in its list twice, as it is in two indexes.
+// A stretch is the members' lists for the positions that agree from stretchBits up.
 type stretch struct {
-	mu     sync.RWMutex
-	groups [memberGroups]map[string]*[]uint32 // the positions' low bits
+	mu      sync.RWMutex
+	lists   map[string][]uint32 // the positions' offsets in the stretch, in order
+	entries int                 // in all lists
 }
 
-func (s *stretch) add(n naming) {
+func offsetOf(position int64) uint32 { return uint32(position & (1<<stretchBits - 1)) }
+
+// withOffset returns a list with an offset. It leaves as it was whatever part of the list somebody else may hold.
+func withOffset(own []uint32, offset uint32) []uint32 {
+	if len(own) == 0 || own[len(own)-1] < offset {
+		return append(own, offset)
+	}
+	at, found := slices.BinarySearch(own, offset)
+	if found {
+		return own
+	}
+	return slices.Concat(own[:at], []uint32{offset}, own[at:])
+}
+
+// positionsBetween returns those of a list from one to another of its stretch.
+func positionsBetween(own []uint32, first, last int64) (positions []int64) {
+	base := first - int64(offsetOf(first))
+	at, _ := slices.BinarySearch(own, offsetOf(first))
+	for ; at < len(own) && base+int64(own[at]) <= last; at++ {
+		positions = append(positions, base+int64(own[at]))
+	}
+	return positions
+}
+
+// members returns the names in whose lists a trade is.
+func (t *trade) members() []string {
+	return slices.DeleteFunc([]string{string(t.author), string(t.counterparty)}, func(name string) bool { return name == "" })
+}
+
+func (s *stretch) add(t *trade) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	group := &s.groups[groupOf(n.member)]
-	if *group == nil {
-		*group = make(map[string]*[]uint32)
+	for _, name := range t.members() {
+		s.lists[name] = withOffset(s.lists[name], offsetOf(t.position))
+		s.entries++
 	}
-	own := (*group)[n.member]
-	if own == nil {
-		own = new([]uint32)
-		(*group)[n.member] = own
-	}
-	low := uint32(n.position & (1<<stretchBits - 1))
-	at := len(*own)
-	for at > 0 && (*own)[at-1] > low { // only a trade that has returned comes out of order
-		at--
-	}
-	*own = slices.Insert(*own, at, low)
 }
 
-// between returns a member's positions from one to another of the stretch.
-func (s *stretch) between(member string, first, last int64) (positions []int64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	own := s.groups[groupOf(member)][member]
-	if own == nil {
+// The methods that read take nil for a stretch in which no trade names anybody.
+
+func (s *stretch) list(member string) []uint32 {
+	if s == nil {
 		return nil
 	}
-	base := first &^ (1<<stretchBits - 1)
-	at, _ := slices.BinarySearch(*own, uint32(first-base))
-	for ; at < len(*own) && base+int64((*own)[at]) <= last; at++ {
-		positions = append(positions, base+int64((*own)[at]))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.lists[member]
+}
+
+// snapshot returns the lists, and a number that rises whenever they change.
+func (s *stretch) snapshot() (lists map[string][]uint32, entries int) {
+	if s == nil {
+		return nil, 0
 	}
-	return slices.Compact(positions)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return maps.Clone(s.lists), s.entries
 }
 
-// recentMembers holds each stretch that has a trade and of which some list is not stored. A view takes the stretches before
-// it begins. So whichever list it does not find there is in its sums, or has no trade up to the position that it was asked for.
-type recentMembers struct {
-	stretches atomic.Pointer[map[int64]*stretch] // replaced, and never changed
+// A memberIndex says where each stretch's lists are. It is replaced, and never changed. A view takes one before it begins,
+// so the table has whatever that one says it has.
+type memberIndex struct {
+	stored int64              // the stretches before this one are in the table parties
+	recent map[int64]*stretch // the others
 }
 
-func (m *recentMembers) current() map[int64]*stretch {
-	if known := m.stretches.Load(); known != nil {
-		return *known
+// recentMembers holds the memberIndex. Only the holder of Books.writing changes it.
+type recentMembers struct{ atomic.Pointer[memberIndex] }
+
+// add enters a trade, unless its stretch is stored. That may be before it is committed, since nobody asks past the books' position.
+func (m *recentMembers) add(t *trade) {
+	x, number := m.Load(), t.position>>stretchBits
+	if number < x.stored {
+		return
 	}
-	return nil
-}
-
-// firstRecent returns the first stretch of which some list is not stored at a position.
-func firstRecent(position int64) int64 {
-	return max(position-(memberGroups-1)*groupEvery, 0) >> stretchBits
-}
-
-// add is called by the one writer, once it has committed some trades and reached a position.
-func (m *recentMembers) add(named []naming, position int64) {
-	next, first := make(map[int64]*stretch), firstRecent(position)
-	maps.Copy(next, m.current())
-	maps.DeleteFunc(next, func(number int64, _ *stretch) bool { return number < first })
-	for _, n := range named {
-		number := n.position >> stretchBits
-		if number < first {
-			continue
-		}
-		if next[number] == nil {
-			next[number] = new(stretch)
-		}
-		next[number].add(n)
+	if x.recent[number] == nil {
+		x = &memberIndex{x.stored, maps.Clone(x.recent)}
+		x.recent[number] = &stretch{lists: make(map[string][]uint32)}
+		m.Store(x)
 	}
-	m.stretches.Store(&next)
+	x.recent[number].add(t)
 }
 
-// load reads the recent stretches from the rows of trades, of which none may be missing.
+// release forgets the first recent stretch, which has been stored.
+func (m *recentMembers) release() {
+	x := m.Load()
+	next := &memberIndex{x.stored + 1, maps.Clone(x.recent)}
+	delete(next.recent, x.stored)
+	m.Store(next)
+}
+
+// load reads the stretches that are not stored from the rows of trades, of which none may be missing.
+// Those that are full, as after a migration or a crash, it stores at once.
 func (m *recentMembers) load(v *view) error {
-	after := max(firstRecent(v.head.position)<<stretchBits-1, 0)
-	for first, last := range stretches(uint64(after), uint64(v.head.position), runBits) {
+	stored, err := v.storedStretches()
+	if err != nil {
+		return err
+	}
+	m.Store(&memberIndex{stored, make(map[int64]*stretch)})
+	for first, last := range stretches(uint64(max(stored<<stretchBits-1, 0)), uint64(v.head.position), runBits) {
 		trades, err := v.tradesBetween(uint64(first-1), uint64(last))
 		if err != nil {
 			return err
 		}
-		var named []naming
 		for i := range trades {
-			named = trades[i].appendNamings(named)
+			m.add(&trades[i])
 		}
-		m.add(named, v.head.position)
+		if number := last >> stretchBits; last == lastOf(number) {
+			lists, _ := m.Load().recent[number].snapshot()
+			if err := v.storeParties(number, partiesOf(number, lists), true); err != nil {
+				return err
+			}
+			m.release()
+		}
 	}
 	return nil
 }
 
-// sumMembers moves the sums of the members' lists that are stored once the edit is, which began at a position.
-func (e *edit) sumMembers(began int64) {
-	enter := func(l list, position int64) { e.changes[l] = plus(e.changes[l], checksumOf(&position)) }
-	for _, n := range e.named {
-		if l := ofMember(n.member, n.position); l.stored(e.head.position) {
-			enter(l, n.position)
-		}
+func lastOf(stretch int64) int64 { return (stretch+1)<<stretchBits - 1 }
+
+// ownPositions returns those of a member's trades, in order, from one position to another of the same stretch.
+func (v *view) ownPositions(member string, first, last int64) (own []int64, _ error) {
+	number := first >> stretchBits
+	switch {
+	case v.trusting: // unchecked trades are in no list
+		var position int64
+		const query = `SELECT position FROM trades WHERE position BETWEEN $1 AND $2 AND (author = $3 OR counterparty = $3) ORDER BY position`
+		err := v.query(query, []any{first, last, member}, []any{&position}, func() { own = append(own, position) })
+		return own, err
+	case number >= v.members.stored:
+		return positionsBetween(v.members.recent[number].list(member), first, last), nil
 	}
-	for number, recent := range e.members { // the writer alone changes them, so it reads them with no lock
-		for group, lists := range recent.groups {
-			if due := storedAt(number, int64(group)); due <= began || due > e.head.position {
-				continue
-			}
-			for member, own := range lists {
-				for _, low := range *own {
-					enter(ofMember(member, number<<stretchBits), number<<stretchBits+int64(low))
-				}
-			}
-		}
-	}
+	offsets, err := v.storedList(number, member)
+	return positionsBetween(offsets, first, last), err
 }

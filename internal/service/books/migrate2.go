@@ -4,7 +4,6 @@ package books
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -30,7 +29,7 @@ func (v *view) migrateFrom2() (rereads bool, _ error) {
 		return false, err
 	}
 	e := newEdit(v)
-	for _, step := range []func() error{e.deriveChanges, e.deriveReturns, e.dropRecentSums} {
+	for _, step := range []func() error{e.deriveChanges, e.deriveReturns, e.dropMemberIndexes} {
 		if err := step(); err != nil {
 			return false, err
 		}
@@ -40,10 +39,7 @@ func (v *view) migrateFrom2() (rereads bool, _ error) {
 		return false, err
 	}
 	e.head.version = schemaVersion
-	if err := e.storeSums(); err != nil {
-		return false, err
-	}
-	return rereads, v.exec(`DELETE FROM sums WHERE list = 'member' AND major >= $1 AND sum = 0`, firstRecent(v.head.position))
+	return rereads, e.storeSums()
 }
 
 // checked reads into r every checked row of a table whose rows are in lists by delivery, and proves that none is missing.
@@ -132,16 +128,17 @@ func (e *edit) deriveReturns() error {
 	return e.insert(comebacks)
 }
 
-// dropRecentSums takes out the sums of the members' lists that version 3 has not stored yet at this position.
-func (e *edit) dropRecentSums() error {
-	var sum int64
-	l := ofMember("", 0)
-	const query = `SELECT major, member, sum FROM sums WHERE list = $1 AND major BETWEEN $2 AND $3`
-	return e.query(query, []any{l.name, firstRecent(e.head.position), int64(math.MaxInt64)}, []any{&l.major, &l.member, &sum}, func() {
-		if !l.stored(e.head.position) {
-			e.changes[l] = plus(0, -sum)
-		}
-	})
+// dropMemberIndexes takes out the indexes by member, and their sums. recentMembers.load then fills parties from the rows of trades.
+func (e *edit) dropMemberIndexes() error {
+	var sum, dropped int64
+	if err := e.query(`SELECT sum FROM sums WHERE list = 'member'`, nil, []any{&sum}, func() { dropped = plus(dropped, sum) }); err != nil {
+		return err
+	}
+	e.head.total = plus(e.head.total, -dropped)
+	if err := e.exec(`UPDATE sums SET sum = $1 WHERE list = $2`, e.head.total, totalList.name); err != nil {
+		return err
+	}
+	return e.exec(`DELETE FROM sums WHERE list = 'member'; DROP INDEX IF EXISTS trades_by_author; DROP INDEX IF EXISTS trades_by_counterparty`)
 }
 
 // doubtOthers has the books lack each trade that may be an adjustment, since earlier builds stored those as of the kind other.
@@ -152,11 +149,6 @@ func (e *edit) doubtOthers() (found bool, _ error) {
 	_, err := e.rows(&t, `position <= $1 AND kind = $2 AND author = $3`, []any{e.head.position, string(energy.KindOther), deal.Office}, func() { doubted = append(doubted, t) })
 	for i := 0; err == nil && i < len(doubted); i++ {
 		t := &doubted[i]
-		for _, n := range t.appendNamings(nil) {
-			if l := ofMember(n.member, n.position); l.stored(e.head.position) {
-				e.changes[l] = plus(e.changes[l], -checksumOf(&n.position))
-			}
-		}
 		if err = e.exec(`DELETE FROM trades WHERE position = $1`, t.position); err == nil {
 			err = e.insert([]row{&trade{position: t.position, id: t.id, timeMs: t.timeMs, kind: string(energy.KindWrittenOff)}})
 		}

@@ -76,8 +76,7 @@ func (b *Books) commitAhead(ctx context.Context, batch []*posting) error {
 			return errMigrated
 		}
 		e.trusting, e.head.unchecked = true, batch[len(batch)-1].trade.position
-		err := e.post(batch)
-		e.changes, e.named = make(map[list]int64), nil // unchecked rows are in no sum
-		return err
+		defer clear(e.changes) // unchecked rows are in no sum
+		return e.post(batch)
 	})
 }

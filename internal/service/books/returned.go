@@ -119,11 +119,18 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 		if err := e.remove(&stored[0]); err != nil {
 			return err
 		}
-		e.comeback = b.returns.last.Add(1)
-		if err := e.insert([]row{&comeback{position: int64(t.Position), postedAt: e.head.position, number: e.comeback}}); err != nil {
+		p, back := newPosting(t, &verdict), &comeback{position: int64(t.Position), postedAt: e.head.position, number: b.returns.last.Add(1)}
+		e.committed = func() {
+			b.members.add(&p.trade)
+			b.returns.posted.Store(back.number)
+		}
+		if err := e.insert([]row{back}); err != nil {
 			return err
 		}
-		return e.post([]*posting{newPosting(t, &verdict)})
+		if err := e.listReturned(&p.trade); err != nil {
+			return err
+		}
+		return e.post([]*posting{p})
 	})
 }
 

@@ -29,16 +29,20 @@ const (
 	maxReach = 200 * 86400
 )
 
-// keepTotals rolls them up until the context ends.
-func (b *Books) keepTotals(ctx context.Context, log *slog.Logger) error {
-	for next := uint64(rollEvery); b.Await(ctx, next) == nil; {
-		reached, err := b.rollUp(ctx, b.Position()/rollEvery*rollEvery)
+// keepUp stores the members' lists and rolls up the totals, until the context ends.
+func (b *Books) keepUp(ctx context.Context, log *slog.Logger) error {
+	for next := uint64(rollEvery); b.Await(ctx, next) == nil && ctx.Err() == nil; {
+		var reached uint64
+		err := b.storeStretches(ctx)
+		if err == nil {
+			reached, err = b.rollUp(ctx, b.Position()/rollEvery*rollEvery)
+		}
 		if err == nil {
 			next = reached + rollEvery
 			continue
 		}
-		if ctx.Err() == nil && !errors.Is(err, errUnsteady) { // Books.Watch ends the office if the database has failed
-			log.Warn("failed to bring the totals up to date, which makes statements slower", "error", err)
+		if ctx.Err() == nil && !errors.Is(err, errUnsteady) && !errors.Is(err, errStretchChanged) { // Books.Watch ends the office if the database has failed
+			log.Warn("failed to bring the totals and the members' lists up to date, and will try again", "error", err)
 		}
 		sleep(ctx, rollPause)
 	}

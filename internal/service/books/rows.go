@@ -120,7 +120,7 @@ func (t *trade) fields() []any {
 	return []any{&t.position, &t.id, &t.timeMs, &t.kind, &t.refusal, &t.author, &t.counterparty, &t.deal}
 }
 
-// enter adds only what the index holds, so that it can be checked without the rows. members.go sees to the members' lists.
+// enter adds only what the index holds, so that it can be checked without the rows.
 func (t *trade) enter(_ int64, add func(list, int64)) {
 	switch energy.Kind(t.kind) {
 	case energy.KindRefused, energy.KindMalformed, energy.KindWrittenOff:

@@ -21,22 +21,27 @@ import (
 // minutes and gigabytes. `make test-office` turns it on. See journal/office.md.
 var monthsDeals = flag.Int("deals", 0, "time a month with so many deals")
 
-const members = 40_000
+const members = 200_000
 
 var june = days(time.June, 1, 1, 0)
 
-// A grid is 40,000 members who deal at random, at a steady rate through June, for delivery within the next six hours.
+// A grid is 200,000 members who deal at random, at a steady rate through June, for delivery within the next six hours.
 type grid struct {
 	*markettest.Market
 	names []string
 	deals int // in the month
 }
 
-func newGrid(t testing.TB, deals int) *grid {
+func buildings() []string {
 	names := make([]string, members)
 	for i := range names {
 		names[i] = fmt.Sprint("building-", i)
 	}
+	return names
+}
+
+func newGrid(t testing.TB, deals int) *grid {
+	names := buildings()
 	return &grid{markettest.New(t, names...), names, deals}
 }
 
@@ -65,33 +70,29 @@ func (g *grid) signed(after, count int) source {
 	return source{g.Roster, markettest.Number(uint64(after+1), trades...)}
 }
 
-// fill adds so many deals that nobody has signed.
-func (g *grid) fill(t *testing.T, b *books.Books, count int) {
-	ids := rand.NewChaCha8([32]byte{})
-	for done := 0; done < count; done += books.MaxCommit {
-		trades, verdicts := make([]*client.Trade, min(books.MaxCommit, count-done)), make([]deal.Verdict, books.MaxCommit)
-		for i := range trades {
-			v, d := &verdicts[i], g.terms(done+i)
-			v.Kind, v.Author, v.To, v.Terms = deal.KindDeal, d.Buyer, d.Seller, &d
-			ids.Read(v.Deal[:])
-			binary.BigEndian.PutUint32(v.Deal[:], uint32(d.Expires.Unix()))
-			trades[i] = &client.Trade{Entry: client.Entry{Time: markettest.Now}}
-		}
-		must(t, b.Commit(t.Context(), markettest.Number(uint64(done+1), trades...), verdicts))
+// unsigned returns the deals after a position with their verdicts, which spares a test from signing millions.
+func (g *grid) unsigned(after, count int) ([]*client.Trade, []deal.Verdict) {
+	trades, verdicts := make([]*client.Trade, count), make([]deal.Verdict, count)
+	for i := range trades {
+		v, d := &verdicts[i], g.terms(after+i)
+		v.Kind, v.Author, v.To, v.Terms = deal.KindDeal, d.Buyer, d.Seller, &d
+		binary.BigEndian.PutUint64(v.Deal[4:], rand.Uint64())
+		binary.BigEndian.PutUint32(v.Deal[:], uint32(d.Expires.Unix()))
+		trades[i] = &client.Trade{Entry: client.Entry{Time: markettest.Now}}
 	}
+	return markettest.Number(uint64(after+1), trades...), verdicts
 }
 
-// BenchmarkFollow checks each deal's signature and commits it, into an empty database. Give it -benchtime 500000x.
-func BenchmarkFollow(b *testing.B) {
-	for name, newDatabase := range markettest.Databases {
-		b.Run(name, func(b *testing.B) {
-			g := newGrid(b, 20_000*29*86400)
-			deals, empty := g.signed(0, b.N), open(b, newDatabase(b), g.Market)
-			b.ResetTimer()
-			must(b, empty.Follow(b.Context(), deals))
-			b.ReportMetric(float64(empty.Position())/b.Elapsed().Seconds(), "deals/s")
-		})
+// fill adds so many deals that nobody has signed. It makes each commit's while the last is stored.
+func (g *grid) fill(t testing.TB, b *books.Books, count int) {
+	committed := make(chan error, 1)
+	committed <- nil
+	for done := 0; done < count; done += books.MaxCommit {
+		trades, verdicts := g.unsigned(done, min(books.MaxCommit, count-done))
+		must(t, <-committed)
+		go func() { committed <- b.Commit(t.Context(), trades, verdicts) }()
 	}
+	must(t, <-committed)
 }
 
 func TestAFullMonth(t *testing.T) {
@@ -100,26 +101,27 @@ func TestAFullMonth(t *testing.T) {
 	}
 	for name, newDatabase := range markettest.Databases {
 		t.Run(name, func(t *testing.T) {
-			g, last := newGrid(t, *monthsDeals), *monthsDeals/20
+			g := &grid{markettest.New(t), buildings(), *monthsDeals}
 			b := open(t, newDatabase(t), g.Market)
+			b.Zone = berlin
+			keepUp(t, b)
 			timed := func(what string, do func() (count int)) {
 				began := time.Now()
 				count := do()
 				t.Logf("%s: %d in %v, %.0f a second", what, count, time.Since(began).Round(time.Millisecond), float64(count)/time.Since(began).Seconds())
 			}
-			timed("deals stored", func() int {
-				g.fill(t, b, g.deals-last)
-				return g.deals - last
-			})
-			rest := g.signed(g.deals-last, last)
-			timed("the last deals, checked and stored", func() int {
-				must(t, b.Follow(t.Context(), rest))
-				return last
+			timed("deals stored and totalled", func() int {
+				g.fill(t, b, g.deals)
+				awaitTotals(t, b)
+				return g.deals
 			})
 
-			quarters, own, closed := june, june, june
-			quarters.Interval, own.Member, closed.AsOf = 15*time.Minute, g.names[7], uint64(g.deals-last)
-			for what, p := range map[string]office.Period{"the month": june, "its intervals": quarters, "one member's month": own, "the month as it was closed": closed} {
+			quarters, own, closed := days(time.June, 15, 0, 1), june, june
+			quarters.Interval, own.Member, closed.AsOf = 15*time.Minute, g.names[7], uint64(g.deals-100_000)
+			for what, p := range map[string]office.Period{
+				"the month": june, "the month in another zone": office.Days(markettest.Now, 1, 0, time.UTC), "a day's intervals": quarters,
+				"one member's month": own, "the month as it was closed 100,000 deals ago": closed,
+			} {
 				timed("lines of "+what, func() (lines int) {
 					var due office.Sum
 					_, err := b.Statement(t.Context(), p, b.Position(), func(l *office.Line) error {
@@ -133,6 +135,12 @@ func TestAFullMonth(t *testing.T) {
 					return lines
 				})
 			}
+			timed("rows of one member in party_deals", func() int {
+				rows, err := b.Select("SELECT position, amount_wh FROM party_deals WHERE ended_by IS NULL AND member = '"+g.names[8]+"'", 2)
+				must(t, err)
+				return len(rows)
+			})
+			timed("items of a day", func() int { return len(items(t, b, days(time.June, 15, 0, 1))) })
 			timed("entries of one inbox", func() (entries int) {
 				for q := (office.Query{Since: june.From}); ; {
 					page, err := b.Inbox(t.Context(), g.names[8], q, b.Position())

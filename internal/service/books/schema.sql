@@ -20,8 +20,6 @@ CREATE TABLE trades (
     deal         {bytes},
     checksum     {int}   NOT NULL
 );
-CREATE INDEX trades_by_author ON trades ((position >> 20), author, position);
-CREATE INDEX trades_by_counterparty ON trades ((position >> 20), counterparty, position);
 CREATE INDEX trades_left_out ON trades (position, kind) WHERE kind IN ('refused', 'malformed', 'written_off');
 
 CREATE TABLE deals (
@@ -97,6 +95,15 @@ CREATE TABLE changes (
 );
 CREATE INDEX changes_by_delivery ON changes (class_s, start_s, deal);
 
+CREATE TABLE parties (
+    stretch  {int}  NOT NULL,
+    member   {text} NOT NULL,
+    next     {text} NOT NULL,
+    offsets  {text} NOT NULL,
+    checksum {int}  NOT NULL,
+    PRIMARY KEY (stretch, member)
+) {clustered};
+
 CREATE TABLE returns (
     position  {int} PRIMARY KEY,
     posted_at {int} NOT NULL,
@@ -133,16 +140,21 @@ CREATE TABLE totals (
 
 CREATE VIEW stretches AS
 WITH RECURSIVE counted (stretch) AS (
-    SELECT CAST(0 AS {int}) UNION ALL SELECT stretch + 1 FROM counted WHERE stretch < (SELECT position >> 20 FROM office)
+    SELECT CAST(0 AS {int}) UNION ALL SELECT stretch + 1 FROM counted WHERE stretch < (SELECT max(stretch) FROM parties)
 )
-SELECT stretch FROM counted;
+SELECT stretch FROM counted WHERE (SELECT count(*) FROM parties p WHERE p.stretch = counted.stretch AND p.member = '') > 0;
 
 CREATE VIEW party_trades AS
-SELECT t.author AS member, t.counterparty AS other, s.stretch, t.position, t.id AS trade, t.time_ms, t.kind, t.deal
-FROM stretches s CROSS JOIN trades t WHERE t.position >> 20 = s.stretch
+SELECT p.member, CASE WHEN t.author = p.member THEN t.counterparty ELSE t.author END AS other,
+    s.stretch, t.position, t.id AS trade, t.time_ms, t.kind, t.deal
+FROM stretches s CROSS JOIN parties p CROSS JOIN {each offset} o CROSS JOIN trades t
+WHERE p.stretch = s.stretch AND t.position = (p.stretch << 20) + CAST(o.value AS {int})
 UNION ALL
-SELECT t.counterparty, t.author, s.stretch, t.position, t.id, t.time_ms, t.kind, t.deal
-FROM stretches s CROSS JOIN trades t WHERE t.position >> 20 = s.stretch AND t.counterparty <> coalesce(t.author, '');
+SELECT author, counterparty, position >> 20, position, id, time_ms, kind, deal FROM trades
+WHERE position BETWEEN (SELECT count(*) << 20 FROM stretches) AND (SELECT position FROM office) AND author IS NOT NULL
+UNION ALL
+SELECT counterparty, author, position >> 20, position, id, time_ms, kind, deal FROM trades
+WHERE position BETWEEN (SELECT count(*) << 20 FROM stretches) AND (SELECT position FROM office) AND counterparty <> coalesce(author, '');
 
 CREATE VIEW party_deals AS
 SELECT p.member, CASE WHEN p.member = d.seller THEN 'sold' ELSE 'bought' END AS side, p.other AS counterparty,

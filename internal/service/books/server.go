@@ -78,7 +78,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	context.AfterFunc(ctx, func() { web.Close() })
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
-	tasks.Go(func() error { return b.keepTotals(ctx, log) })
+	tasks.Go(func() error { return b.keepUp(ctx, log) })
 	tasks.Go(func() error { return s.countLacking(ctx) })
 	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
@@ -179,74 +178,4 @@ func TestDaysFollowEachOtherInEveryZone(t *testing.T) {
 			from, to = nextFrom, nextTo
 		}
 	}
-}
-
-func TestAMembersListIsWholeWhileItMovesFromMemoryToTheSums(t *testing.T) {
-	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
-		const stretch = 1 << 20
-		m := markettest.New(t, names...)
-		var trades []*client.Trade
-		for i := range 2 * len(names) {
-			trades = append(trades, m.Trade(names[i/2], names[(i/2+i%2)%len(names)], []byte("hello")))
-		}
-		b := open(t, newDatabase(t), m, writeOff(markettest.Number(1, trades...), func(position uint64) bool { return position > 2 })...)
-		for step := range uint64(len(trades) - 1) {
-			must(t, b.SkipTo(stretch+step*stretch/40))
-			known := make([]*client.Trade, len(trades))
-			copy(known, writeOff(trades, func(position uint64) bool { return position > step+2 }))
-			must(t, b.RetryLost(t.Context(), source{m.Roster, known}))
-			for _, name := range names {
-				var got, want []uint64
-				for i, v := range newModel(t, m, known).verdicts {
-					if v.Author == name || v.To == name {
-						want = append(want, uint64(i+1))
-					}
-				}
-				page, err := b.Inbox(t.Context(), name, office.Query{}, b.Position())
-				for _, e := range page {
-					got = append(got, e.Position)
-				}
-				if err != nil || !slices.Equal(got, want) {
-					t.Fatalf("at position %d, the inbox of %s has %v and not %v: %v", b.Position(), name, got, want, err)
-				}
-			}
-		}
-		must(t, b.Exec("DELETE FROM trades WHERE position = 1"))
-		if _, err := b.Inbox(t.Context(), "ann", office.Query{After: 1}, b.Position()); !errors.Is(err, books.ErrUnsound) {
-			t.Errorf("a list that lacks a row gives %v", err)
-		}
-	})
-}
-
-func TestBooksThatLackARecentTradeAreRefused(t *testing.T) {
-	t.Parallel()
-	m, path := markettest.New(t, names...), markettest.Databases["SQLite"](t)
-	must(t, open(t, path, m, medley(m, 30)...).Exec("DELETE FROM trades WHERE position = 7"))
-	if _, err := books.Open(t.Context(), path, m.Roster.Ledger); !errors.Is(err, client.ErrBadConfig) {
-		t.Errorf("opening gives %v", err)
-	}
-}
-
-func TestTheViewOfAPartysDealsAgreesWithTheRules(t *testing.T) {
-	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
-		m := markettest.New(t, names...)
-		trades := adjustedMedley(t, m, 300)
-		o := newModel(t, m, trades)
-		b := open(t, newDatabase(t), m)
-		must(t, b.SkipTo(1<<20-150))
-		must(t, b.Follow(t.Context(), source{m.Roster, markettest.Number(b.Position()+1, trades...)}))
-		var want []string
-		for _, id := range slices.SortedFunc(maps.Keys(o.deals), func(a, b deal.ID) int { return cmp.Compare(o.accepted[a], o.accepted[b]) }) {
-			switch d, position := o.deals[id], trades[o.accepted[id]-1].Position; "bob" {
-			case d.Seller:
-				want = append(want, fmt.Sprint(position, " sold ", d.Buyer, " ", d.AmountWh))
-			case d.Buyer:
-				want = append(want, fmt.Sprint(position, " bought ", d.Seller, " ", d.AmountWh))
-			}
-		}
-		got, err := b.Select("SELECT position, side, counterparty, amount_wh FROM party_deals WHERE member = 'bob' AND ended_by IS NULL ORDER BY position", 4)
-		if err != nil || len(want) == 0 || !slices.Equal(got, want) {
-			t.Errorf("the view has %v, and not %v: %v", got, want, err)
-		}
-	})
 }

@@ -29,8 +29,10 @@ type view struct {
 	progress func() // says that the database has answered
 	trusting bool   // it takes rows with no checksum, and lists with no sum
 
-	head    head
-	members map[int64]*stretch // see recentMembers
+	head     head
+	members  *memberIndex
+	wary     map[string]int    // the books', for a view that writes
+	returned map[int64][]int64 // see returnedTo
 }
 
 // transact runs a transaction, which fails if the database is silent for so long.
@@ -42,7 +44,7 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 	defer cancel()
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
-	v := &view{ctx: watched, dialect: b.dialect, members: b.members.current(), progress: func() { watchdog.Reset(silence) }}
+	v := &view{ctx: watched, dialect: b.dialect, members: b.members.Load(), wary: b.wary, progress: func() { watchdog.Reset(silence) }}
 	err := v.run(db, db == b.writer, do)
 	if corrupt(err) {
 		err = v.damaged("%v", err)
