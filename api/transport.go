@@ -249,6 +249,9 @@ func (c *framesCall) Send(request any) error {
 func (c *framesCall) Receive(response any) error {
 	info, _ := connect.CallInfoForClientContext(c.ctx)
 	token := strings.TrimPrefix(info.RequestHeader().Get("Authorization"), bearer)
+	if isProbed(c.procedure) {
+		defer c.link.client.Probe()()
+	}
 	err := c.link.client.Call(c.ctx, c.procedure, token, responseLimit(c.procedure), encoder(c.request), func(data []byte) error {
 		return decodeResponse(data, response.(proto.Message))
 	})
@@ -256,6 +259,16 @@ func (c *framesCall) Receive(response any) error {
 		return framesRefusal{refusal}
 	}
 	return err
+}
+
+// isProbed reports whether a call is a step of saving or reading a trade. The others fetch in bulk,
+// which fills a narrow link, so that a late pong would say nothing of the gateway.
+func isProbed(procedure string) bool {
+	switch procedure {
+	case GatewayServiceSubmitProcedure, GatewayServiceTipProcedure, GatewayServiceLookupProcedure, GatewayServiceReadProcedure:
+		return true
+	}
+	return false
 }
 
 func (c *framesCall) Close() error {

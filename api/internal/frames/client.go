@@ -18,9 +18,9 @@ const (
 	maxSilence    = 3
 	// idleTimeout is well below a server's, so that no call meets the server's closing.
 	idleTimeout = 5 * time.Minute
-	// quietAfter is how long a server must have said nothing for the next call to go behind a ping.
+	// quietAfter is how long a server must have said nothing for a probe to ping it.
 	quietAfter = 100 * time.Millisecond
-	// recheckAfter is when such a call is followed by one more ping if it is still open, in case the server has died meanwhile.
+	// recheckAfter is when a probe pings again, in case the server has died meanwhile.
 	recheckAfter = 500 * time.Millisecond
 )
 
@@ -87,8 +87,7 @@ func NewClient(conn net.Conn, hangUp func()) *Client {
 	return c
 }
 
-// Report has the client tell p whether the server is within reach. A call on a quiet connection then goes behind a ping,
-// which a server answers at once, however long the call must wait. Call it before the first call.
+// Report has the client tell p what its probes find. Call it before the first call.
 func (c *Client) Report(p *Pulse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -110,10 +109,6 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 	id, err := c.begin(mine)
 	if err != nil {
 		return err
-	}
-	if c.pingIfQuiet() {
-		recheck := time.AfterFunc(recheckAfter, func() { c.pingIfQuiet() })
-		defer recheck.Stop()
 	}
 	err = c.request(waiting, id, procedure, token, encode)
 	sent := err == nil
@@ -170,6 +165,16 @@ func (c *Client) request(ctx context.Context, id uint32, procedure, token string
 	}
 	h := header{kind: kindRequest, procedure: uint8(len(procedure)), token: uint8(len(token)), call: id}
 	return c.out.send(ctx, h, procedure+token, body)
+}
+
+// Probe goes ahead of a call. It pings a server that has not been heard lately, which answers at once however
+// long the call must wait. It pings once more a little later, unless stop has been called because the call is over.
+func (c *Client) Probe() (stop func()) {
+	if !c.pingIfQuiet() {
+		return func() {}
+	}
+	recheck := time.AfterFunc(recheckAfter, func() { c.pingIfQuiet() })
+	return func() { recheck.Stop() }
 }
 
 // pingIfQuiet pings a server that has not been heard lately, unless it owes a pong already. It reports whether it did.

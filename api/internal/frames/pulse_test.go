@@ -17,6 +17,7 @@ func owedDuring(t *testing.T, conn net.Conn) (owed [2]bool) {
 	c := NewClient(conn, func() { conn.Close() })
 	defer c.Close()
 	c.Report(&pulse)
+	defer c.Probe()()
 	go c.Call(t.Context(), "procedure", "", 0, func(b []byte) ([]byte, error) { return b, nil }, nil)
 	for i := range owed {
 		time.Sleep(recheckAfter * 3 / 4)
