@@ -57,6 +57,8 @@ type parting struct {
 	err      error
 	served   bool // the office had brought the watch up to date
 	advanced bool // it had given a trade
+
+	lull time.Duration // of its cadence, or zero
 }
 
 // leave moves on to another office, if there is one. The caller waits a random part of the returned time before it dials.
@@ -83,6 +85,9 @@ func (f *failover) leave(p parting, spread time.Duration) (within time.Duration,
 		f.untried, f.rounds = len(f.order)-1, 0
 		if errors.Is(p.err, errStale) {
 			return 0, nil // members learn that by their pings, which are spread already
+		}
+		if p.lull > 0 { // few members are busy, so they need not be spread as widely as all
+			return min(spread, p.lull), nil
 		}
 		return spread, nil
 	case f.untried > 0:

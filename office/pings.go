@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -20,6 +21,7 @@ type deadlines struct {
 	mu      sync.Mutex
 	pending []int64       // in Unix milliseconds, rising
 	changed chan struct{} // has room for one signal
+	urgent  atomic.Bool   // a ping is wanted now
 }
 
 func (d *deadlines) add(t time.Time) {
@@ -49,6 +51,12 @@ func (d *deadlines) signal() {
 	}
 }
 
+// pingSoon has a ping sent at once.
+func (d *deadlines) pingSoon() {
+	d.urgent.Store(true)
+	d.signal()
+}
+
 // first returns the earliest deadline, or zero.
 func (d *deadlines) first() int64 {
 	d.mu.Lock()
@@ -71,7 +79,8 @@ func (d *deadlines) ping(ctx context.Context, conn net.Conn, clock func() time.T
 		if deadline != 0 && deadline != asked {
 			wait = min(wait, max(untilDue, minPingGap-time.Since(last)))
 		}
-		if wait <= 0 {
+		urgent := d.urgent.Swap(false)
+		if wait <= 0 || urgent {
 			last, asked = time.Now(), 0
 			if untilDue <= 0 {
 				asked = deadline

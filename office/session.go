@@ -82,9 +82,10 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 
 	frames := make(chan officeapi.Message, maxUnverified)
 	var readErr error
+	var pace cadence
 	tasks.Go(func() {
 		defer close(frames)
-		readErr = receive(connected, conn, frames)
+		readErr = receive(connected, conn, frames, &pace, s.watch.deadlines.pingSoon)
 	})
 	tasks.Go(func() { s.watch.deadlines.ping(connected, conn, s.now) })
 	for first := range frames {
@@ -97,7 +98,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 			return s.err == errStopped
 		}
 	}
-	s.err = readErr
+	s.err, s.lull = readErr, pace.lull
 	return false
 }
 
@@ -180,18 +181,23 @@ func send(conn net.Conn, m officeapi.Message) error {
 
 // receive reads frames until the connection fails, or has brought nothing that moves the watch on for too long.
 // The time that a slow caller holds it up does not count.
-func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message) error {
+func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message, pace *cadence, ping func()) error {
 	in := bufio.NewReaderSize(conn, 512) // the TLS layer holds a whole record already
 	for left := officeapi.PongTimeout; ; {
 		deadline := time.Now().Add(left)
-		conn.SetReadDeadline(deadline)
-		frame, err := officeapi.ReadFromOffice(in)
+		var frame officeapi.Message
+		err := pace.await(conn, in, deadline, ping)
+		if err == nil {
+			conn.SetReadDeadline(deadline)
+			frame, err = officeapi.ReadFromOffice(in)
+		}
 		if errors.Is(err, code.Malformed) {
 			return ErrBadInbox.Errorf("the office's stream is not well formed (%v)", err)
 		}
 		if err != nil {
 			return code.Unavailable.Errorf("the office no longer answers: %s", code.Sanitize(err.Error()))
 		}
+		pace.note(frame, time.Now())
 		switch frame.(type) {
 		case *officeapi.Block, *officeapi.Batch, *officeapi.Committee:
 			left = time.Until(deadline)

@@ -75,6 +75,7 @@ func TestFailover(t *testing.T) {
 		"one office":           {1, []parting{{err: down, served: true}, {err: down}, {err: down}, {err: down}, {err: down, served: true}}, "0 4s, 0 8s, 0 16s, 0 30s, 0 4s"},
 		"a round has no pause": {3, []parting{{err: down, served: true}, {err: down}, {err: down}, {err: down}}, "1 4s, 2 0s, 0 0s, 1 8s"},
 		"the best comes first": {3, []parting{{err: down}, {err: down, served: true}}, "1 0s, 0 4s"},
+		"a busy member":        {2, []parting{{err: down, served: true, lull: time.Second}}, "1 1s"},
 		"a stale office":       {2, []parting{{err: errStale, served: true}}, "1 0s"},
 		"one lies":             {2, []parting{{err: lied}, {err: down}, {err: lied}}, "1 0s, 0 8s, 1 0s"},
 		"all refuse":           {2, []parting{{err: lied}, {err: expired}}, "1 0s, expired_cursor: expired"},
@@ -110,7 +111,7 @@ func TestTheSlowestFailoverTakesUnder75Seconds(t *testing.T) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		err := receive(ctx, member, make(chan officeapi.Message, 100))
+		err := receive(ctx, member, make(chan officeapi.Message, 100), new(cadence), nil)
 		took := time.Since(began)
 		if !errors.Is(err, client.ErrUnavailable) || took <= officeapi.PingEvery || took+spreadOf(10_000_000) > 70*time.Second {
 			t.Errorf("a silent office gives %v after %v", err, took)
