@@ -111,6 +111,18 @@ func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
 		t.Error("after a restore the repeat gets another trade")
 	}
 	maker.call(200, "GET /v1/health?probe=true", "", "")
+
+	period := fmt.Sprint("GET /v1/statement?items=true&from=", delivery.Format(time.RFC3339), "&to=", delivery.Add(time.Hour).Format(time.RFC3339))
+	for asOf, wh := range map[string]int64{"": 4000, fmt.Sprint("&as_of=", accepted.Position): 6000} {
+		s := decode[agent.Statement](t, maker.call(200, period+asOf, "", ""))
+		if len(s.Lines) != 1 || s.Lines[0].BoughtWh != office.SumOf(wh) || len(s.Items) != 1 || s.Items[0].Wh != wh {
+			t.Errorf("the statement with %q is %+v", asOf, s)
+		}
+	}
+	maker.conforms("Line", decode[struct{ Lines []object }](t, maker.call(200, period, "", "")).Lines[0])
+	if s := decode[agent.Statement](t, stranger.call(200, period, "", "")); len(s.Lines)+len(s.Items) > 0 {
+		t.Errorf("a stranger's statement is %+v", s)
+	}
 }
 
 func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {

@@ -19,6 +19,7 @@ type dealCommands struct {
 	Accept dealAccept `cmd:"" help:"Save an offer of a deal or of its cancellation, and print the receipt."`
 	Cancel dealCancel `cmd:"" help:"Print a signed offer to cancel the deal that a trade accepted."`
 	Void   dealVoid   `cmd:"" help:"As the office, void the deal that a trade accepted, and print the receipts."`
+	Adjust dealAdjust `cmd:"" help:"As the office, bill deals for what their sellers' meters show, and print those that change."`
 }
 
 type dealOffer struct {

@@ -115,6 +115,8 @@ func describe(item *office.Item) string {
 		text += fmt.Sprintf(" (%s)", item.Refusal)
 	case item.OneSided != nil:
 		text += fmt.Sprintf(" (signed by %s alone)", item.AuthorName)
+	case item.Deal != nil && item.Deal.Adjustment != nil:
+		text += fmt.Sprintf(" (billed for %d Wh by revision %d: %q)", item.Deal.Adjustment.AmountWh, item.Deal.Adjustment.Revision, item.Deal.Reason)
 	case item.Repeats > 0:
 		text += fmt.Sprintf(" (repeats %d)", item.Repeats)
 	case item.EndedBy > 0 && item.Kind == deal.KindVoid:

@@ -43,6 +43,7 @@ func (a *Agent) handler() http.Handler {
 	a.routeDeals(api)
 	a.routeReads(api)
 	a.routeMember(api)
+	a.routeStatement(api)
 	a.routeHealth(api)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, errNotFound.Errorf("there is no operation %s %s; /openapi.json lists them", r.Method, r.URL.Path))
