@@ -17,12 +17,16 @@ const (
 	leastLull = time.Second
 	// earlyPongTimeout is how long an early ping may go unanswered. The stream has caught up, so no backlog lies ahead of the pong.
 	earlyPongTimeout = 5 * time.Second
+	// earlyLeaveGap is the least time between two connections that a watch ends early. When all
+	// offices are short of CPU, their busy members would otherwise keep going from one to the next.
+	earlyLeaveGap = 5 * time.Minute
 )
 
 // A cadence is how often a connection has lately brought trades. A busy member would miss thousands while it waited for its
 // next routine ping to find a dead office, and would then have to verify them all at once. So a member pings
 // early once it has heard nothing for as long as its last few trades took. See journal/a-lost-site.md.
 type cadence struct {
+	from     time.Time                // before which there is no early ping; it outlasts the connection
 	live     bool                     // the stream has caught up, so trades come as they are saved
 	arrivals [cadenceTrades]time.Time // the oldest first
 	lull     time.Duration            // after which an early ping is due; zero if too few trades have come
@@ -42,7 +46,7 @@ func (c *cadence) note(frame officeapi.Message, now time.Time) {
 		return
 	}
 	c.lull = 0
-	if c.live && !c.arrivals[0].IsZero() {
+	if c.live && !c.arrivals[0].IsZero() && !now.Before(c.from) {
 		c.lull = max(now.Sub(c.arrivals[0]), leastLull)
 	}
 }
@@ -60,6 +64,9 @@ func (c *cadence) await(conn net.Conn, in *bufio.Reader, deadline time.Time, pin
 		ping()
 		conn.SetReadDeadline(time.Now().Add(earlyPongTimeout))
 		_, err = in.Peek(1)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.from = time.Now().Add(earlyLeaveGap)
 	}
 	return err
 }

@@ -82,7 +82,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 
 	frames := make(chan officeapi.Message, maxUnverified)
 	var readErr error
-	var pace cadence
+	pace := cadence{from: s.watch.earlyFrom}
 	tasks.Go(func() {
 		defer close(frames)
 		readErr = receive(connected, conn, frames, &pace, s.watch.deadlines.pingSoon)
@@ -98,7 +98,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 			return s.err == errStopped
 		}
 	}
-	s.err, s.lull = readErr, pace.lull
+	s.err, s.lull, s.watch.earlyFrom = readErr, pace.lull, pace.from
 	return false
 }
 

@@ -51,6 +51,7 @@ type Watch struct {
 
 	client    *Client
 	deadlines deadlines
+	earlyFrom time.Time // see cadence.from
 	progress  progress
 	rosters   rosterFetcher
 	judge     deal.BatchJudge
