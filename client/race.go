@@ -70,7 +70,7 @@ type race struct {
 	spent        int  // tokens
 	escapes      int  // tokens of the Ledger's escapes, likewise
 
-	refuge *gateway // served the call while the first gateway stayed silent
+	refuge *gateway // served the call, at which the first gateway had been silent
 
 	transfer *transfer // set if the call fetches a page or an entry of a stream
 }

@@ -91,14 +91,19 @@ func (r *race) payToEscape(next *lane, now time.Time) bool {
 	return paid
 }
 
-// noteEscape gives the call's escapes back if the first gateway has stayed silent until another served the call.
+// noteEscape has the Ledger leave the first gateway if that has lost the call after a silence, as one that is starved of CPU does.
+// The call's tokens come back only if it is silent still, since in an overload of all gateways some escapes win by chance.
 func (r *race) noteEscape(winner *lane, now time.Time) {
 	first := &r.lanes[0]
 	if !first.running {
 		return
 	}
-	if at := r.silentAt(first, now); !at.IsZero() && !now.Before(at) {
+	at := r.silentAt(first, now)
+	silent := !at.IsZero() && !now.Before(at)
+	if silent || winner.escape {
 		r.refuge = winner.gateway
+	}
+	if silent {
 		r.ledger.escapes.credit(float64(r.escapes), now)
 	}
 }

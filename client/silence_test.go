@@ -114,6 +114,22 @@ func TestEachSilentGatewayCostsTheSameShortWait(t *testing.T) {
 	})
 }
 
+// Every trade is slow here, so the times of trades alone would not tell this gateway from the others.
+func TestAMemberLeavesAGatewayThatIsStarved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, gateways := pingingMember(4)
+		for _, g := range gateways {
+			g.set(roundTrip, time.Second)
+		}
+		gateways[0].set(600*time.Millisecond, 2*time.Second)
+		m.ledger.usual[saving].estimate.Store(int64(time.Second))
+		tradeEvery(t, m, 2*time.Second, 8)
+		if gateways[0].attempts != 1 {
+			t.Errorf("the starved gateway got %d of 8 trades", gateways[0].attempts)
+		}
+	})
+}
+
 // The member has more calls at the silent gateway than it has tokens.
 func TestCallsThatAreStuckTogetherFollowTheFirstToEscape(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
