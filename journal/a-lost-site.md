@@ -38,3 +38,54 @@ A gateway is silent if it leaves a ping or a dial unanswered for one and a half 
 - The wait does not grow from one silent gateway to the next. An unanswered dial has cost nobody anything.
 - The dial is still a fallback, but of a second kind. Late trades do not delay its handshake, because they silence no gateway. A gateway that is short of CPU, or is refusing trades, treats it as any fallback.
 - The member then keeps to the gateway that served it, with no further handshake. Every 30 to 45 s one trade is a trial of the one that it left. Without that, gateways that had been down would stay empty.
+
+## What real processes added
+
+The first form met the limit in the simulator, and still had 2.5 s with real processes. A log of each slow call's attempts showed why. The simulator's members traded evenly and its cut stopped dials, and neither is true in the lab.
+
+| The slow calls | Their wait | The cure |
+|---|---|---|
+| The lab's cut lets the kernel take a connection, as a paused process or a proxy does. The site's second gateway so passed for alive | 2.2 to 2.9 s | The TLS hello must be answered too, unless it is of the kind that gateways hold |
+| Busy members always had a call open, so they never pinged | Up to 6.6 s | A call goes behind a ping whenever the gateway has not been heard for 0.1 s |
+| The gateway died after its pong, during the call | 1.5 to 4.2 s | One more ping after 0.5 s |
+| A member had more calls stuck than it has tokens | By reading | A call follows for free to a gateway that has served another during the silence |
+
+**The return was slow for another reason.** The lost office's members noticed nothing until their routine pings, and then all verified their backlogs at once. In the lab they share one process with every sender, so the load ran 1.3 to 2 s late.
+That part is the lab's, but its cause is real: the busiest members went unheard for longest in trades. A watch now pings once it has heard nothing for as long as its last five trades took, and gives that ping 5 s.
+Quiet members are as before, since 50,000 of them must not all dial at once. A watch leaves early only once in five minutes, because offices that are all short of CPU would otherwise pass their busy members round.
+
+## Each change's gain
+
+In simulated time, the worst p99 of 10 s went from 2.8 s, at 16 seats, to 1.03 s at 64 seats. `TestALostSiteIsHardlyNoticed` has 4 seats, and had 0.79 to 0.96 s in 30 runs. Those are with the first form.
+At 64 seats the median is 250 ms before the cut and 330 ms during it, since spares and dead seats' turns each add a delay. In the first 3 s it is 430 to 670 ms, while links to the dead are still taken to be up. The return cost nothing there, but work takes no time in the simulator.
+
+The real runs had 16 dealers, 32 nodes, 8 gateways and 4,000 real clients, at 600 deals a second. They had 20 cores of a machine whose load average was 100 to 200, and files in memory. Each is **one run**, so small differences mean nothing.
+The first three cut the site off for 20 s. The last is the whole workload. Figures are p99s of single seconds, but for the last column.
+
+| Build | The worst second of the cut's first five | The later seconds | The return | The load was then late by | The worst 10 s |
+|---|---|---|---|---|---|
+| Before | 4.1 s | 1.2 to 3.7 s | 3.8 s | 2.2 s | 3.1 s |
+| Escapes, first form | 2.5 s | 0.75 to 2.9 s | 2.4 s | 1.4 s | 2.5 s |
+| With the four cures | 1.3 s | 0.8 to 1.2 s | 2.5 s | 1.8 s | 2.4 s |
+| With early pings to the office | 1.7 s | 0.85 to 1.25 s | 2.2 s | 0.7 s | **1.9 s** |
+
+In the last run no call to save took over 1.6 s. The rest of its slowest waits was the load's own lateness, and the seconds with no fault had p99s of up to 2.4 s.
+**The run that the limit is for, with 64 dealers on 128 nodes, was not measured.** On those 20 cores it saved under half of its load before any fault.
+
+## Wrong guesses
+
+- **A bare connection's time counted as a round trip.** On a link of 80 kbit/s the first handshake then passed for silence, and `TestANewcomerCrossesASlowLink` failed one time in eight. Only a handshake or a pong measures the link now.
+- **Every call went behind a ping.** In the same test, pongs queued behind other gateways' pages, and it still failed 4 times in 100. Calls that fetch in bulk have none now.
+- **A gateway was left only if it stayed silent.** On the grid, one that had lost half of its CPU to neighbours kept its members, since the whole ledger was slow too. An escape that wins now moves the member. That has a test in simulated time, and has not run on the grid.
+
+## The spares' bytes
+
+By arithmetic, a column has about 100 bytes of a trade of 2 KB, which is 2 MB/s at 20,000 a second. Beside 16 silent seats, each of the 46 dealers that acknowledge fetches and syncs 16 columns. That is 32 MB/s, or 260 Mbit/s each way, and 1.5 GB/s for all.
+Two thirds of it cross between sites, so each of the three sites sends and takes about 2.6 Gbit/s. One more slow seat makes it 21 columns, and a third more. Rows of width 4 would cut a dealer's part to 8 MB/s.
+So spares do not bind on ports of 1 Gbit/s, but they do where a site has under 3 Gbit/s to the others. No run here had a limit on its links, and wide rows were not built.
+
+## What is left
+
+- A member's first trade after the cut still takes two round trips of waiting, a dial, a handshake and a save: about 0.7 s, or 0.95 s if its second gateway is dead too. Members do not know gateways' sites, so they cannot avoid the second.
+- A gateway that members can reach, but that is cut off from the dealers, answers its pings. Its members leave it by hedges, as before.
+- TypeScript has no escapes.
