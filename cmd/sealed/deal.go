@@ -18,7 +18,7 @@ type dealCommands struct {
 	Offer  dealOffer  `cmd:"" help:"Print a signed offer. It saves nothing."`
 	Accept dealAccept `cmd:"" help:"Save an offer of a deal or of its cancellation, and print the receipt."`
 	Cancel dealCancel `cmd:"" help:"Print a signed offer to cancel the deal that a trade accepted."`
-	Void   dealVoid   `cmd:"" help:"As the office, void the deal that a trade accepted, and print the receipts."`
+	Void   dealVoid   `cmd:"" help:"As the office, void the deal that a trade accepted, or a member's deals since a position, and print the receipts."`
 	Adjust dealAdjust `cmd:"" help:"As the office, bill deals for what their sellers' meters show, and print those that change."`
 }
 
@@ -193,23 +193,4 @@ func (c *dealCancel) offer(ctx context.Context, member *client.Member, terms *de
 		return err
 	}
 	return printOffer(deal.ProposeCancel(ctx, member, terms, now.Add(c.ValidFor)))
-}
-
-type dealVoid struct {
-	idFlags
-	Reason string `required:"" placeholder:"TEXT" help:"Why. Both parties can read it."`
-}
-
-func (c *dealVoid) Run(ctx context.Context) error {
-	return c.withTerms(ctx, func(ctx context.Context, member *client.Member, terms *deal.Terms) error {
-		outbox, err := c.outbox(member)
-		if err != nil {
-			return err
-		}
-		receipts, err := deal.Void(ctx, outbox, terms, c.Reason)
-		for _, receipt := range receipts {
-			err = printReceipt(receipt, err)
-		}
-		return err
-	})
 }
