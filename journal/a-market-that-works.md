@@ -21,3 +21,5 @@ part or withdrawn, so a seller that offered 1 kWh to three buyers could sell 3.
 - **5 houses:** 480 deals in 480 trades, in 60 s and through 115 kills. 7 of 169 deliveries were short, and `sealed deal adjust` was killed 6 times. Two offices printed the same bytes, and all invoices agreed with the calculation.
 - **100 houses, first try: it did not end.** After 13 minutes and 1,373 kills, 98 controllers had finished, and the run was stopped. The controller stored nothing, which is safe, but after each kill it
   repeated all 96 acceptances from the first. Once few controllers were left, each was killed sooner than it could get through them. The kills were left as they are, and the controller now notes which offers it has yet to accept.
+- **100 houses, second try:** 9,599 deals in 9,599 trades, and 200 trades to join, in 230 s. It killed controllers 154 times, their agents 165, the market 8, its agent 9 and the office 16.
+  No house sold more than its surplus. 203 of 1,961 deliveries were short, the adjustment was killed 10 times, and it took exactly two trades for each. Two offices printed the same bytes, and all 100 invoices agreed. This is one run, with one seed.
