@@ -113,6 +113,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [a-lost-site](a-lost-site.md) | Why a lost site cost seconds, and how a member tells a silent gateway from a slow one. |
 | [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |
+| [archiver-planner](archiver-planner.md) | One state for a file, a planner without I/O, and why an archive has no single state. |
 | [retired-tests](retired-tests.md) | The tests that the journal cites and that are gone, with their heirs. |
 | [tests-of-version-4](tests-of-version-4.md) | A second reading of the tests that version 4 changed or deleted, and which of them are weaker. |
 | [closed-periods](closed-periods.md) | How a closed month is repeated when lost trades return. |

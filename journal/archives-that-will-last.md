@@ -47,4 +47,4 @@ connection. One wrapper covers both, with one retry a second for each bucket.
 
 ## Not done
 
-The archiver still decides in the midst of its I/O, and these fixes add one more flaw and one more check to it. No real AWS or MinIO was used. Versity Gateway was real, and the rest is mocked from their documents.
+These fixes added one more flaw and one more check to an archiver that decided in the midst of its I/O, which [a planner](archiver-planner.md) has since changed. No real AWS or MinIO was used. Versity Gateway was real, and the rest is mocked from their documents.

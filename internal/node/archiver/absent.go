@@ -57,13 +57,13 @@ func (a *Archiver) openShelf(l *loop) *shelf {
 
 func (s *shelf) end() uint64 { return s.first + uint64(len(s.sizes)) }
 
-func (s *shelf) filesOf(number uint64) []cold.File {
+func (s *shelf) keptFiles(number uint64) []cold.File {
 	seat, _ := s.seat()
 	return filesAt(&s.Reader.Kept.Site, number, max(seat, 0))
 }
 
 func (s *shelf) measure(number uint64) (size int64, whole bool) {
-	for _, f := range s.filesOf(number) {
+	for _, f := range s.keptFiles(number) {
 		copies, _ := f.Site.Copies(s.loop.ctx, s.catalogue.At(number), f.Kind) // what cannot be listed is not kept
 		if len(copies) == 0 {
 			return 0, false
@@ -156,8 +156,8 @@ func (s *shelf) keep(end uint64) {
 }
 
 func (s *shelf) add(r *volume.Record) error {
-	for _, f := range s.filesOf(r.Number) {
-		if err := s.put(s.loop, &fileState{File: f}); err != nil {
+	for _, f := range s.keptFiles(r.Number) {
+		if _, err := s.put(s.loop, f, new(remake)); err != nil {
 			return err
 		}
 	}
@@ -174,7 +174,7 @@ func (s *shelf) removeBefore(first uint64) {
 	kept.Hold(first, s.end())
 	var err error
 	for n := from; n < first && len(s.sizes) > 0; n++ {
-		for _, f := range s.filesOf(n) {
+		for _, f := range s.keptFiles(n) {
 			err = errors.Join(err, kept.Remove(s.catalogue.At(n).Name(s.Genesis.ID(), f.Kind)))
 		}
 	}

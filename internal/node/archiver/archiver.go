@@ -3,9 +3,10 @@
 // Four loops run in the background, and nothing else in the node waits for them. One packs blocks into
 // volumes as they come (pack.go). One sees that each archive has a volume's files, and drops the volume
 // once it has read them back (drop.go). One for each archive looks for dropped files that it has lost (survey.go), and one makes
-// them again from the other seats (mend.go). The nodes of one operator share an archive, and take turns to put (file.go).
+// them again from the other seats (mend.go). The nodes of one operator share an archive, and take turns to put.
 //
-// Whether the node holds what it has dropped, or what came before its snapshot, is judged in one place (stock.go).
+// The loops do the I/O, and a planner that does none decides for them (plan.go). It keeps the state of each file (plan_file.go) and
+// says what may be dropped (plan_drop.go), what to make again (plan_mend.go), and whether the node holds what it has dropped (plan_stock.go).
 //
 // Only the catalogue, the store's base and the mark (mark.go) are durable. After a restart the rest is found out again.
 package archiver
@@ -16,7 +17,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +27,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
@@ -114,13 +113,11 @@ type Config struct {
 // An Archiver serves one node. Its metrics may be read while it runs.
 type Archiver struct {
 	Config
-	catalogue *volume.Catalogue
-	stagger   float64 // from 0 to 1; it sets this node's bursts of work apart from the others'
-	warnings  *rate.Limiter
+	planner
+	stagger  float64 // from 0 to 1; it sets this node's bursts of work apart from the others'
+	warnings *rate.Limiter
 
-	began         time.Time
-	droppedBefore uint64 // the volumes that had been dropped by then
-	settling      sync.Once
+	settling sync.Once
 
 	unstored, overdue, fewestSeats atomic.Int64
 
@@ -130,7 +127,6 @@ type Archiver struct {
 	mark    watermark.Verified // as last stored
 
 	mu      sync.Mutex // never held during a request or a write
-	stocks  []*stock   // by archive
 	rescues map[uint64]rescue
 	stuck   map[batch.ID]stuckBatch
 }
@@ -140,9 +136,11 @@ func New(c Config) *Archiver {
 	c.Options = c.withDefaults()
 	c.ScrubEvery = cmp.Or(c.ScrubEvery, scrub.DefaultEvery)
 	a := &Archiver{
-		Config: c, catalogue: c.Reader.Catalogue, rescues: make(map[uint64]rescue), stuck: make(map[batch.ID]stuckBatch),
-		began: time.Now(), droppedBefore: c.Store.Base().Volumes, mark: c.Marks.Verified(),
+		Config: c, rescues: make(map[uint64]rescue), stuck: make(map[batch.ID]stuckBatch), mark: c.Marks.Verified(),
 		stagger: rand.New(rand.NewChaCha8(c.Self)).Float64(), warnings: rate.NewLimiter(rate.Every(c.Wait/5), 4),
+	}
+	a.planner = planner{
+		options: &a.Options, self: c.Self, sites: c.Reader.Sites, catalogue: c.Reader.Catalogue, began: time.Now(), droppedBefore: c.Store.Base().Volumes,
 	}
 	a.fewestSeats.Store(int64(c.Genesis.Size()))
 	for _, site := range c.Reader.Sites {
@@ -172,38 +170,6 @@ func (a *Archiver) warn(ctx context.Context, what string, err error) {
 	}
 }
 
-// poll is the pause between two looks at the archives.
-func (a *Archiver) poll() time.Duration { return a.Wait / 10 }
-
 var errReplaced = errors.New("this node has no seat")
 
-// seat returns this node's. A dealer or a winner that was replaced keeps it until its term ends.
-func (a *Archiver) seat() (seat int, ok bool) {
-	state := a.Host.State()
-	if _, seat, listed := state.Registry.Node(a.Self); listed {
-		return seat, true
-	}
-	if seat := slices.IndexFunc(state.Handover.Incoming(), func(n committee.Node) bool { return n.Key == a.Self }); seat >= 0 {
-		return seat, true
-	}
-	return state.Committee.SeatOf(a.Self)
-}
-
-// files returns those that this node answers for, of one volume.
-func (a *Archiver) files(number uint64) (files []cold.File, err error) {
-	seat, listed := a.seat()
-	if !listed {
-		return nil, errReplaced
-	}
-	for _, site := range a.Reader.Sites {
-		files = append(files, filesAt(site, number, seat)...)
-	}
-	return files, nil
-}
-
-func filesAt(site *cold.Site, number uint64, seat int) (files []cold.File) {
-	for _, k := range []volume.Kind{volume.Common, volume.Seals, volume.Kind(seat)} {
-		files = append(files, cold.File{Site: site, Volume: number, Kind: k})
-	}
-	return files
-}
+func (a *Archiver) seat() (seat int, ok bool) { return a.seatIn(a.Host.State()) }

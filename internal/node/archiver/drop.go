@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"tidewater.example/sealed/internal/base/wire"
@@ -16,39 +14,19 @@ import (
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
-const (
-	// maxInHand bounds the volumes whose files one round looks at. Each waits for its siblings and then for
-	// the reading back, so a backlog clears at about this many volumes a wait, or ten times the grid's peak.
-	maxInHand = 64
-	// volumesPerDrop lets volumes share the syncs of a drop.
-	volumesPerDrop = 8
-	// readBackLasts is how long a volume that was read back may wait for those before it, and not be read again.
-	readBackLasts = 10 * time.Minute
-)
-
-// A dropper is the state of the loop that stores and drops volumes.
+// A dropper is the loop that stores and drops volumes.
 type dropper struct {
 	*Archiver
-	loop   *loop
-	shelf  *shelf
-	states map[cold.File]*fileState // of the volumes that are packed and not dropped
-	failed map[*cold.Site]bool      // in this round
-
-	// epoch lags behind the sitting one by a time of this node's own, since
-	// a handover would otherwise set all nodes reading back at the same block.
-	epoch     uint64
-	nextEpoch time.Time
+	plan  *dropPlan
+	loop  *loop
+	shelf *shelf
 }
 
 func (a *Archiver) dropVolumes(ctx context.Context) {
-	d := &dropper{Archiver: a, loop: a.newLoop(ctx), states: make(map[cold.File]*fileState)}
+	d := &dropper{Archiver: a, loop: a.newLoop(ctx)}
 	d.shelf = a.openShelf(d.loop)
-	d.nextEpoch = time.Now().Add(time.Duration(a.stagger * float64(a.Wait)))
+	d.plan = a.planDrops(time.Now(), a.stagger)
 	for d.loop.sleep(a.poll()) {
-		if time.Now().After(d.nextEpoch) {
-			d.epoch = a.Host.State().Committee.Epoch
-			d.nextEpoch = d.nextEpoch.Add((time.Since(d.nextEpoch)/a.Wait + 1) * a.Wait)
-		}
 		d.shelf.tidy()
 		if err := d.round(); !errors.Is(err, errReplaced) {
 			a.warn(ctx, "could not drop a volume", err)
@@ -56,72 +34,32 @@ func (a *Archiver) dropVolumes(ctx context.Context) {
 	}
 }
 
-// due reports whether a volume is to leave the disk.
-func (d *dropper) due(r *volume.Record) bool {
-	return r.Number+uint64(d.HotVolumes) < d.catalogue.Len() && r.Droppable(d.epoch)
-}
-
-// round takes each volume on the disk one step further.
-func (d *dropper) round() error {
-	d.failed = make(map[*cold.Site]bool)
-	tip := d.Host.State().Tip.Height
-	var unstored, overdue, inHand int64
-	ready := d.Store.Base().Volumes // those before it have been read back
-	var failure error
-	for n, end := ready, d.catalogue.Len(); n < end && d.loop.ctx.Err() == nil; n++ {
-		r := d.catalogue.At(n)
-		files, err := d.files(n)
+// round carries out one round of the plan.
+func (d *dropper) round() (failure error) {
+	r := d.plan.beginRound(d.facts(), d.Store.MissingUpTo)
+	for d.loop.ctx.Err() == nil {
+		step, err := r.next(d.facts())
 		if err != nil {
 			return err
 		}
-		due := d.due(r)
-		if !d.settled(files, due) && inHand < maxInHand && r.LastHeight <= tip {
-			inHand++
-			d.tend(r, files, due)
+		if step == nil {
+			break
 		}
-		if !d.settled(files, false) {
-			unstored++
-		}
-		if due && ready == n && d.settled(files, true) {
-			ready++
-		} else if due {
-			overdue++
-		}
-		if base := d.Store.Base().Volumes; failure == nil && ready > base && (ready <= n || ready-base >= volumesPerDrop || n+1 == end) {
-			failure = d.drop(d.catalogue.At(ready - 1))
-		}
-	}
-	d.unstored.Store(unstored)
-	d.overdue.Store(overdue + int64(ready-d.Store.Base().Volumes))
-	return failure
-}
-
-// settled reports whether all of some files are listed, or else have lately been read back.
-func (d *dropper) settled(files []cold.File, readBack bool) bool {
-	for _, f := range files {
-		state := d.states[f]
-		if state == nil || !state.listed || readBack && time.Since(state.verified) > readBackLasts {
-			return false
-		}
-	}
-	return true
-}
-
-func (d *dropper) tend(r *volume.Record, files []cold.File, due bool) {
-	for _, f := range files {
-		if d.states[f] == nil {
-			d.states[f] = &fileState{File: f}
-		}
-		early := time.Now().Before(d.states[f].nextLook)
-		if early || d.failed[f.Site] || d.settled([]cold.File{f}, due) || f.Kind >= 0 && d.Store.MissingUpTo(r.LastHeight) {
+		if step.through != nil {
+			failure = d.drop(step.through)
+			r.dropFailed = failure != nil
 			continue
 		}
-		err := d.look(d.loop, d.states[f], due, d.Wait)
-		d.failed[f.Site] = errors.Is(err, cold.ErrUnreachable)
+		f := step.file
+		_, err = d.lookAt(d.loop, f, step.aim)
+		r.unreachable[f.Site] = errors.Is(err, cold.ErrUnreachable)
 		if err != nil {
-			d.warn(d.loop.ctx, "could not store a volume", fmt.Errorf("the file %v of volume %d: %w", f.Kind, r.Number, err))
+			d.warn(d.loop.ctx, "could not store a volume", fmt.Errorf("the file %v of volume %d: %w", f.Kind, f.Volume, err))
 		}
 	}
+	d.unstored.Store(r.unstored)
+	d.overdue.Store(r.overdue + int64(r.ready-d.Store.Base().Volumes))
+	return failure
 }
 
 // checkContinuity fails unless some archive has the first and the last volume that were dropped. One that lacks them
@@ -134,9 +72,9 @@ func (d *dropper) checkContinuity() error {
 	}
 	broken := make(map[*cold.Site]bool)
 	for _, n := range []uint64{0, dropped - 1} {
-		files, err := d.files(n)
-		if err != nil {
-			return err
+		files := d.filesOf(d.Host.State(), n)
+		if files == nil {
+			return errReplaced
 		}
 		for _, f := range files {
 			_, damage, err := d.check(d.loop, f, func(archive.Copy) depth { return table })
@@ -156,7 +94,7 @@ func (d *dropper) checkContinuity() error {
 
 // checkStillThere fails unless the copies that were read back, up to a volume, are listed even now.
 func (d *dropper) checkStillThere(last uint64) (failure error) {
-	for f, state := range d.states {
+	for _, f := range d.plan.files {
 		if f.Volume > last {
 			continue
 		}
@@ -164,15 +102,15 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(copies, func(c archive.Copy) bool { return state.copies[c.Version] != nil && state.copies[c.Version].sound }) {
-			delete(d.states, f)
+		if !f.listsASoundCopy(copies) {
+			delete(d.plan.files, f.File)
 			failure = fmt.Errorf("%v: the file %v of volume %d has gone since it was read back", f.Site, f.Kind, f.Volume)
 		}
 	}
 	return failure
 }
 
-// drop moves the store's base to the end of a volume.
+// drop moves the store's base to the end of a volume. A wrong drop loses data, so it first asks the archives for a second opinion.
 func (d *dropper) drop(r *volume.Record) error {
 	for _, site := range d.Reader.Sites {
 		if err := errors.Join(d.checkKeeps(d.loop.ctx, site), site.Check(d.loop.ctx)); err != nil {
@@ -205,7 +143,7 @@ func (d *dropper) drop(r *volume.Record) error {
 	if err := d.Store.Drop(&store.Base{Volumes: r.Number + 1, Last: wire.Clone(last), State: wire.Marshal(state)}); err != nil {
 		return err
 	}
-	maps.DeleteFunc(d.states, func(f cold.File, _ *fileState) bool { return f.Volume <= r.Number })
+	d.plan.wasDropped(r.Number)
 	d.Log.Info("dropped volumes that the archive has", "volumes", r.Number+1, "height", r.LastHeight)
 	return nil
 }

@@ -52,16 +52,7 @@ func (a *Archiver) recall(site *cold.Site) *stock {
 	if r.Volumes == 0 && site == a.Reader.Sites[0] { // e4252846's mark is good for one archive, and the survey still opens every file
 		r = readBack(a.mark, a.Reader, "", seat)
 	}
-	s := &stock{site: site, flaws: make(map[cold.File]flaw), sought: make(map[uint64]bool), marked: r.Volumes, read: r.Volumes, unchecked: a.droppedBefore, surveyed: a.droppedBefore == 0}
-	s.vouched = s.marked >= a.droppedBefore
-	for _, number := range r.Doubted {
-		for _, f := range filesAt(site, number, a.mark.Seat) {
-			if number < a.droppedBefore {
-				s.flaws[f], s.recalled = doubtful, append(s.recalled, f)
-			}
-		}
-	}
-	return s
+	return a.newStock(site, r, a.mark.Seat)
 }
 
 // saveMark brings the mark up to date, for a node that has dropped so many volumes, or has read them back to do so.
@@ -75,7 +66,8 @@ func (a *Archiver) saveMark(ctx context.Context, dropped uint64) {
 	mark := watermark.Verified{Seat: seat}
 	var furthest uint64
 	for _, s := range a.stocks {
-		if r := a.advanceMark(s, dropped); r.Volumes > 0 {
+		r := ask(a, func(p *planner, at facts) watermark.ReadBack { return p.advanceMark(s, dropped, at.ledger.WrittenOff) })
+		if r.Volumes > 0 {
 			mark.Archives, furthest = append(mark.Archives, r), max(furthest, r.Volumes)
 		}
 	}
@@ -94,29 +86,4 @@ func (a *Archiver) saveMark(ctx context.Context, dropped uint64) {
 		return
 	}
 	a.mark = mark
-}
-
-// advanceMark returns an archive's part of the mark, which passes no volume that has not been read from there.
-func (a *Archiver) advanceMark(s *stock, dropped uint64) watermark.ReadBack {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	reach := s.read
-	if reach >= a.droppedBefore { // a drop reads its volumes back from every archive
-		reach = dropped
-	}
-	var doubted []uint64
-	for f, found := range s.flaws {
-		if doubted = append(doubted, f.Volume); found > fresh && f.Volume >= s.marked && !a.givenUp(s, f.Volume, a.Host.State().WrittenOff) {
-			reach = min(reach, f.Volume)
-		}
-	}
-	s.marked = max(s.marked, reach)
-	if s.vouched = s.marked >= a.droppedBefore; s.marked == 0 {
-		return watermark.ReadBack{}
-	}
-	slices.Sort(doubted)
-	doubted = slices.Compact(doubted)
-	return watermark.ReadBack{
-		Archive: s.site.String(), Volumes: s.marked, Last: a.catalogue.At(s.marked - 1).Hash(), Doubted: doubted[:min(len(doubted), watermark.MaxDoubted)],
-	}
 }

@@ -5,16 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/scrub"
 	"tidewater.example/sealed/internal/storage/volume"
 )
-
-// scrubbers is how many of an operator's nodes take their turn at a file that all seats share.
-const scrubbers = 2
 
 // Scrub checks the dropped volume that ends at a height, if one does. It returns the files of which it found no good copy,
 // and has those made again. It calls pace with the bytes that it has read. If an archive does not answer, it ends with [scrub.ErrPassedOver].
@@ -26,9 +22,8 @@ func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int
 	if r.LastHeight != height {
 		return nil, nil
 	}
-	files, _ := a.files(r.Number) // a node that was replaced answers for none
-	for _, f := range files {
-		bytes, damage, away := a.check(a.newLoop(ctx), f, func(archive.Copy) depth { return a.scrubDepth(f) })
+	for _, f := range a.filesOf(a.Host.State(), r.Number) {
+		bytes, damage, away := a.check(a.newLoop(ctx), f, func(archive.Copy) depth { return a.scrubDepth(a.facts(), f, a.ScrubEvery) })
 		if errors.Is(damage, volume.ErrFalse) {
 			found = append(found, fmt.Errorf("%v: the file %v of volume %d: %w", f.Site, f.Kind, f.Volume, damage))
 		}
@@ -40,16 +35,6 @@ func (a *Archiver) Scrub(ctx context.Context, height uint64, pace func(bytes int
 		}
 	}
 	return found, cmp.Or(ctx.Err(), err)
-}
-
-// scrubDepth has every node read its own seat's file. The first in rank reads a shared one in each of its passes, whenever
-// that is. Two more siblings take turns by the scrub's period, so that a node which is down leaves no file unread.
-func (a *Archiver) scrubDepth(f cold.File) depth {
-	period := uint64(time.Now().Truncate(a.ScrubEvery).UnixNano() / int64(a.ScrubEvery))
-	if f.Kind >= 0 || a.rank(f, 0) == 0 || a.rank(f, period*scrubbers) < scrubbers {
-		return waivers
-	}
-	return table
 }
 
 // noteDamage records what a check outside a survey has found.

@@ -70,12 +70,7 @@ func (w *surveyor) begin() {
 	dropped := w.Store.Base().Volumes
 	w.spare.Store(latestBytes)
 	w.rested = time.Now().Add(w.poll())
-	w.change(w.site, func(s *stock) {
-		if w.unread = s.read; s.read >= w.droppedBefore {
-			w.unread = dropped
-		}
-		s.unchecked, s.stale = dropped, false
-	})
+	w.change(w.site, func(s *stock) { w.unread = w.beginSurvey(s, dropped) })
 	w.left = make([]uint64, dropped)
 	for n := range dropped {
 		w.left[n] = n
@@ -108,22 +103,8 @@ func (w *surveyor) step(seat int) bool {
 	}
 	var stale bool
 	w.change(w.site, func(s *stock) {
-		// What comes back after an outage, or comes or goes with a label, may not be what was there.
-		if err != nil {
-			before, after = s.unsafe, s.unsafe
-		}
-		moved := (before == nil) != (after == nil) || (s.unsafe == nil) != (after == nil)
-		if moved && after == nil { // what a bare mount point lacked is not known to be lost
-			for f, found := range s.flaws {
-				s.flaws[f] = min(found, doubtful)
-			}
-		}
-		s.stale = s.stale || moved || err != nil && len(numbers) == 0
-		s.away, s.unsafe, s.unchecked = err, after, uint64(len(w.left))
-		s.surveyed, stale = s.surveyed || len(w.left) == 0, s.stale
-		if err == nil && len(numbers) > 0 && !moved && after == nil && numbers[0] <= s.read {
-			s.read = max(s.read, numbers[len(numbers)-1]+1)
-		}
+		s.noteSurvey(surveyResult{volumes: numbers, left: uint64(len(w.left)), away: err, before: before, after: after})
+		stale = s.stale
 	})
 	w.saveMark(w.ctx, w.Store.Base().Volumes)
 	if err == nil && len(w.left) == 0 && stale && (w.surveys.Allow() || time.Now().After(w.rested)) {
