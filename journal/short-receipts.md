@@ -7,7 +7,7 @@ The target for a whole deal is 6 KB from gateways to members.
 |---|---|---|
 | The block's header and seal | 3,223 | The position |
 | The certificate: 43 or more acks | 3,000 and up | Counting the holders, and choosing whom to ask in a read |
-| The batch's header: 64 columns' roots and the fingerprint | 2,500 or so | Checking pieces in a read |
+| The batch's header: 64 columns' roots and the fingerprint | 2,720 | Checking pieces in a read |
 | Paths, the bitmap and the commitment | Up to 900 | The position |
 
 ## Options
@@ -16,8 +16,8 @@ The target for a whole deal is 6 KB from gateways to members.
 |---|---|
 | Send the acks, and do not check them | It needs no new format, and saves the CPU but no bytes. |
 | Leave the certificate out, and keep every hash | Impossible. An entry's leaf hashed the acks after the batch's ID, so the ID could not be tied to the block without them. |
-| Hash the certificate apart, in the leaf | About 6.2 KB by arithmetic, which is still over the target. |
-| **That, and hash the batch's header apart, in its ID** | **Under 4 KB** with one trade in the block, and up to 0.7 KB more in a full one. Both hashes change in version 4 only, which no release has yet. |
+| Hash the certificate apart, in the leaf | 6.2 to 6.6 KB by arithmetic, which is still over the target. |
+| **That, and hash the batch's header apart, in its ID** | **3,510 bytes** with one trade in the block, and 3,957 with 20 batches, where the full one has 9,125 and 9,572. The push's part for a batch falls from 5,756 or 5,947 to 141 or 332. Both hashes change in version 4 only, which no release has yet. |
 | Half-aggregate the seal's signatures | Not built. It would save 1.3 KB more and no CPU, and members must be able to show a dealer the seal that it has missed. |
 | A threshold signature on each block | Not built. It needs pairings or an interactive round in every block. |
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -44,7 +46,9 @@ type session struct {
 
 	through      uint64    // the ledger's last position when the session began
 	leaveFrom    time.Time // before which a stale office is borne with
-	block, batch []byte    // the last of each
+	began        time.Time
+	lot          float64 // see lag.outlastsPatience
+	block, batch []byte  // the last of each
 	unverified   []pushed
 	revisited    map[revisit]bool
 	items        []*Item // verified, and not yet given
@@ -71,6 +75,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 		s.err = err
 		return false
 	}
+	s.began, s.lot = time.Now(), rand.Float64()
 	if s.lastResort {
 		s.leaveFrom = time.Now().Add(officeapi.PingEvery)
 	}
@@ -242,11 +247,17 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, yield fun
 	news.Current = news.Cursor.Position >= s.through && !stale
 	s.advanced = s.advanced || len(news.Items) > 0
 	s.served = s.served || news.Current && pong != nil && pong.Position >= s.through
+	if s.served && !stale {
+		s.watch.vainMoves = 0
+	}
 	s.watch.deadlines.pass(news.Time)
 	if !yield(news) {
 		return errStopped
 	}
-	if err == nil && stale && s.shouldLeave(ctx) {
+	if err == nil && stale && s.shouldLeave(ctx, pong) {
+		if pong.Advancing {
+			s.watch.vainMoves++
+		}
 		return errStale
 	}
 	return err
@@ -318,9 +329,14 @@ func (s *session) timeOf(p *officeapi.Pong) time.Time {
 }
 
 // shouldLeave reports whether another office may do better than a stale one. None can while the ledger has no quorum.
-func (s *session) shouldLeave(ctx context.Context) bool {
+func (s *session) shouldLeave(ctx context.Context, pong *officeapi.Pong) bool {
 	c := s.watch.client
 	if len(c.contacts) == 1 || time.Now().Before(s.leaveFrom) {
+		return false
+	}
+	behind := time.Duration(min(pong.StaleMs, math.MaxInt32))*time.Millisecond - maxStale
+	l := lag{advancing: pong.Advancing, endured: min(behind, time.Since(s.began)), served: s.served, vainMoves: s.watch.vainMoves}
+	if !l.outlastsPatience(c.member.Ledger().Roster().Members(), s.lot) {
 		return false
 	}
 	s.leaveFrom = time.Now().Add(officeapi.PingEvery / 2)

@@ -55,6 +55,7 @@ type Watch struct {
 	progress  progress
 	rosters   rosterFetcher
 	judge     deal.BatchJudge
+	vainMoves int // see lag
 }
 
 // Watch returns a watch of the trades after a cursor. It makes no connection until Follow is called.

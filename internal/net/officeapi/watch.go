@@ -23,6 +23,8 @@ const (
 	PongTimeout = 10 * time.Second
 	// MemberSilence is how long an office keeps a watch on which the member neither sends nor takes a byte.
 	MemberSilence = 4 * PingEvery
+	// AdvancingFor is how long an office counts as advancing after it has taken in a trade.
+	AdvancingFor = 10 * time.Second
 	// MaxMemberWatches is how many watches of one member a process of the office serves. A further one ends the oldest.
 	MaxMemberWatches = 8
 )
@@ -64,6 +66,8 @@ type Pong struct {
 	// StaleMs is how long ago the office last knew, by a quorum's word, that it held the whole ledger. A healthy
 	// office stays under ten seconds. One that refills, or is cut off from the ledger, does not.
 	StaleMs uint64
+	// Advancing says that the office has taken in trades within the last AdvancingFor. If it is stale, it is then slow and has not stopped.
+	Advancing bool
 }
 
 // A Record is one trade that names the member as its author or its counterparty.
@@ -136,6 +140,7 @@ func (p *Pong) Code(c *wire.Codec) {
 	c.U64(&p.Epoch)
 	p.Roster.Code(c)
 	c.U64(&p.StaleMs)
+	c.Bool(&p.Advancing)
 }
 
 // Code implements wire.Value.

@@ -96,7 +96,7 @@ func (b *burst) pong(p *officeapi.Pong) {
 		b.addCommittee(p.Epoch)
 	}
 	b.stepTo(p.Epoch)
-	p.StaleMs = uint64(b.view.Stale.Milliseconds())
+	p.StaleMs, p.Advancing = uint64(b.view.Stale.Milliseconds()), b.view.advancing
 	b.add(p)
 }
 

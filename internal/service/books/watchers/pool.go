@@ -20,7 +20,7 @@ const (
 	restartGap = time.Second
 	// localShare is how many watchers the pool's own process takes before it uses workers. Following the ledger makes
 	// garbage so fast that watchers there cost half as much memory again, and each collection has to scan them.
-	localShare = 4096
+	localShare = 1024
 )
 
 // A Pool serves an office's watchers, the first in this process, and the rest in workers that it starts as they are needed.

@@ -51,12 +51,13 @@ type Server struct {
 	ready     chan struct{} // closed at the first news
 	tasks     sync.WaitGroup
 
-	mu      sync.Mutex
-	horizon Horizon
-	heardAt time.Time             // of that horizon
-	members map[string][]*watcher // each one's, the oldest first
-	count   int
-	waiting map[*watcher]struct{} // those whose progress waits
+	mu         sync.Mutex
+	horizon    Horizon
+	heardAt    time.Time             // of that horizon
+	advancedAt time.Time             // when its Through last rose
+	members    map[string][]*watcher // each one's, the oldest first
+	count      int
+	waiting    map[*watcher]struct{} // those whose progress waits
 }
 
 // NewServer returns a server, which admits nobody until Run has had the source's first news.
@@ -96,6 +97,9 @@ func (s *Server) apply(news *News, skipped bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	forAll := skipped || news.Roster != s.horizon.Roster
+	if news.Through > s.horizon.Through && !s.heardAt.IsZero() {
+		s.advancedAt = time.Now()
+	}
 	s.horizon, s.heardAt = news.Horizon, time.Now()
 	if forAll {
 		for _, watchers := range s.members {

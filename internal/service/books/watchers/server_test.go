@@ -280,3 +280,23 @@ func TestAWorkerEndsWithItsPool(t *testing.T) {
 	bob.expect("end")
 	o.eventually("the worker has ended", func() bool { return o.pool.Processes() == 1 })
 }
+
+func TestAPongSaysWhetherTheOfficeIsAdvancing(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1, 0)
+	ann := o.watchFromNow("ann")
+	advancing := func() bool {
+		ann.send(&officeapi.Ping{})
+		pong, err := officeapi.ReadFromOffice(ann.conn)
+		o.must(err)
+		return pong.(*officeapi.Pong).Advancing
+	}
+	o.publish(func(*News) {})
+	if advancing() {
+		t.Error("an office that has taken in no trade is advancing")
+	}
+	o.eventually("others' trades count as an advance", func() bool {
+		o.trade("bob")
+		return advancing()
+	})
+}

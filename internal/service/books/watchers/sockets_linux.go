@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 )
 
 // thisProgram is the one that runs, even if an upgrade has replaced its file. So a worker is always of its pool's build.
@@ -67,4 +68,11 @@ func receiveSocket(from *net.UnixConn, buf []byte) (net.Conn, error) {
 	}
 	socketOf(conn).SetKeepAlive(false) // FileConn turns it on
 	return &rewound{conn, bytes.Clone(buf[:n])}, nil
+}
+
+// cpuTime returns what this process has used.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a wrong argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

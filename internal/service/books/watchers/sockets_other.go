@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"time"
 )
 
 const thisProgram = ""
@@ -15,3 +16,5 @@ var errOneProcess = errors.New("only on Linux does an office serve watchers from
 func socketPair(bool) (*net.UnixConn, *os.File, error)      { return nil, nil, errOneProcess }
 func sendSocket(*net.UnixConn, *net.TCPConn, []byte) error  { return errOneProcess }
 func receiveSocket(*net.UnixConn, []byte) (net.Conn, error) { return nil, errOneProcess }
+
+func cpuTime() time.Duration { return 0 }

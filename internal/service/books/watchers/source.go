@@ -68,6 +68,8 @@ type Horizon struct {
 	Stale   time.Duration    // since the office last knew that it had the whole ledger
 
 	ProofsFromMs uint64 // the proofs of earlier trades have expired
+
+	advancing bool // see officeapi.Pong; a Server sets it in each view that it sends by
 }
 
 // An Admission is a caller's place on the roster.

@@ -105,6 +105,7 @@ func (w *watcher) take() (*step, Horizon, error) {
 	}
 	next, view := w.progress.next(&s.horizon), s.horizon
 	view.Stale += time.Since(s.heardAt)
+	view.advancing = time.Since(s.advancedAt) < officeapi.AdvancingFor
 	s.file(w)
 	return &next, view, nil
 }

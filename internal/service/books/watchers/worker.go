@@ -12,7 +12,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -109,8 +108,7 @@ func RunIfWorkerWith(wrap func(net.Conn) net.Conn) {
 	if len(os.Args) != 2 || os.Args[1] != workerArgument {
 		return
 	}
-	// Most of what a worker does is to wake for one frame. More threads would spend as much again on waking each other.
-	runtime.GOMAXPROCS(1)
+	go adaptThreads()
 	debug.SetGCPercent(workerGarbage)
 	daemon.RelaxTimers()
 	err := daemon.Main(context.Background(), func(ctx context.Context, _ string, o daemon.Options) error {
