@@ -76,3 +76,24 @@ One whole run of `make test-collapse` on 32 cores passed eleven scenes and faile
 | `fivefold` | 86% of 1,423 a second | Passed |
 | `twice` | 93% of 1,396 a second | Passed |
 | `stall` | 103% of 1,392 a second | Passed |
+
+## Draining before a change of roster
+
+The authority uploads a roster to every gateway before it posts the decree, so a gateway can know that a change is coming. Three ways to use that were built. **None reached 80%, so none is in the code.**
+
+The runs are of half the scene: two gateways, 1,500 clients that are not aged, 22 s, and a capacity that was measured once as 771 a second. Each figure is one run's worst 10 s. On five crowded cores the load was 1 to 7 s late, and on twenty under 0.4 s.
+
+| Form | On five cores | On twenty | Trades dealt for each receipt |
+|---|---|---|---|
+| As it is | 72, 75, 69% | 74% | 1.04 |
+| If trades queue, cut no batch, and answer the upload once all are ordered | 73% | | 1.03 |
+| [The same, whether they queue or not](prototypes/drain-before-a-roster.patch), and for up to 1 s after that | 79% | 79% | 1.01, 1.03 |
+| [Keep only a trip and a beat in flight](prototypes/lean-before-a-roster.patch), so that the link never idles | 69% | 77% | 1.04, 1.03 |
+| `twice`, with no change and no newcomers | 85% | | 1.01 |
+
+Counts of each half second showed that the links stay full throughout. So the loss is bytes and not waiting: about 1,000 trades are dealt in vain, which is 13 points. The newcomers' downloads were 26 to 69 rosters in a whole run.
+
+The first change comes about 0.4 s into the overload. The gateway has not yet seen a queue then, and its estimate of the path is still that of the link's token bucket. That is probably why the two careful forms gain so little.
+The form that always drains does gain five points. But by reading, it would hold every trade for up to a second at each admission in calm, to help only when an admission meets an overload.
+
+A cure must let members split for the coming roster, or let a trade of the last one count. Both change what [a split's roster](order-keys.md) promises.

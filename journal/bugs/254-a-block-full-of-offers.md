@@ -23,5 +23,6 @@ Each pair below played a `siege` of 40 s with 128 nodes and files in memory, bot
 | 200, 9 | 5.2, 2.9 | 35, 31 | 41, 45 |
 
 All the notes of a handover among 64 take one core 48 ms to apply (`BenchmarkApply`). So a full block outlasts its round only where a dealer has a small part of a core. No further cure was built.
+[A profile of 128 nodes](../a-handover-at-the-crest.md#what-it-computes) gives Drawing, Keying and Dealing 22 core-seconds, of which checking notes is a third.
 
 **Tests.** `TestASlowBlockDoesNotFillTheNextWithOffers` is expected to fail. It shows the full block, and not the stall.

@@ -12,6 +12,6 @@
 **Made smaller.** A gateway now [keeps about half a second in flight](../own-queue.md#real-processes) on a narrow link. At half the scene's size, the worst 10 s went from 42% to between 70 and 80%, with the link busy nearly throughout.
 What is left is the work in flight at each change, the refusals and downloads that follow it, and the work in flight when the 10 s end. The whole scene's clients need more than eight cores, and it was not measured with them.
 
-**Not built.** A gateway could hold its answer to an uploaded roster until its batches have been acknowledged, since the decree follows. That would idle the link for about as long as it saves.
+**Tried.** A gateway held its answer to an uploaded roster until its batches had been ordered, since the decree follows. [That gave 79% where there had been 74](../scenes-with-no-roster.md#draining-before-a-change-of-roster), and would delay trades in calm, so it stayed out.
 
 **Tests.** `TestAChangeOfRosterWastesNoTradeThatWasDealt` is expected to fail. The scene keeps its limit, and fails `make test-collapse`. `make test` expects that miss, and requires that saving has recovered after it.
