@@ -137,7 +137,7 @@ func (l *Ledger) gatewayFor(entry Gateway) *gateway {
 	audience := api.Audience{Ledger: l.verifier.Ledger(), Gateway: entry.Key}
 	caller := api.NewClientOver(l.options.Dial, audience, entry.Address)
 	caller.OnCall = l.options.OnCall
-	return &gateway{Gateway: entry, rank: random.Shared.Uint64(), api: caller, pulse: caller, rereads: make(chan struct{}, maxRereads)}
+	return &gateway{Gateway: entry, site: l.genesis.Sites.Of(entry.Key), rank: random.Shared.Uint64(), api: caller, pulse: caller, rereads: make(chan struct{}, maxRereads)}
 }
 
 // A rosterWatch is the work by which a Ledger learns of a new roster while no call needs one.

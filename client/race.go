@@ -177,14 +177,22 @@ func (r *race) hopeful(now time.Time) bool {
 
 // doubt ranks a gateway for a hedge, by what other calls have seen of it since this one began. Calls that
 // are stuck together so spend their few tokens on different gateways, and all follow the one that gets through.
+// A gateway at the site of one that has not answered comes last, since a site fails as a whole.
 func (r *race) doubt(l *lane) int {
 	switch s := l.health[r.duty].get(); {
 	case !s.prompt.Before(r.began):
 		return -1
+	case r.sharesSite(l):
+		return 2
 	case s.shunned.After(r.began) || s.calls > 0:
 		return 1
 	}
 	return 0
+}
+
+// sharesSite reports whether an attempt is running at the site of a lane's gateway.
+func (r *race) sharesSite(next *lane) bool {
+	return next.site != "" && slices.ContainsFunc(r.lanes, func(l lane) bool { return l.running && l.site == next.site })
 }
 
 // obstacle returns why a lane has not served the call: its last failure, or else what has closed its window. It may be nil.

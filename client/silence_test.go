@@ -114,6 +114,22 @@ func TestEachSilentGatewayCostsTheSameShortWait(t *testing.T) {
 	})
 }
 
+func TestAHedgeGoesToAnotherSite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for range 20 {
+			m, gateways := pingingMember(4)
+			for i, g := range m.ledger.gateways {
+				g.site = []string{"north", "north", "north", "south"}[i]
+			}
+			gateways[0].set(roundTrip, time.Hour)
+			tradeEvery(t, m, time.Second, 1)
+			if gateways[3].attempts != 1 || gateways[1].attempts+gateways[2].attempts > 0 {
+				t.Fatalf("the hedge went to the other site %d times", gateways[3].attempts)
+			}
+		}
+	})
+}
+
 // Every trade is slow here, so the times of trades alone would not tell this gateway from the others.
 func TestAMemberLeavesAGatewayThatIsStarved(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

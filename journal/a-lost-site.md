@@ -54,6 +54,12 @@ The first form met the limit in the simulator, and still had 2.5 s with real pro
 That part is the lab's, but its cause is real: the busiest members went unheard for longest in trades. A watch now pings once it has heard nothing for as long as its last five trades took, and gives that ping 5 s.
 Quiet members are as before, since 50,000 of them must not all dial at once. A watch leaves early only once in five minutes, because offices that are all short of CPU would otherwise pass their busy members round.
 
+## A site that only members reach
+
+If a site is cut off from the others but not from members, its gateways answer pings, and their members leave by ordinary hedges. That had a worst p99 of 2.6 s in simulated time, all of it from hedges to the site's other gateway.
+So a hedge or an escape now goes to another site first, by the sites that genesis names. That gives 1.0 s. It also takes the silent site from 0.9 s to 0.7.
+Having such a gateway refuse trades at once was not built. It learns of the cut only after 4 s, and in a blackout of the dealers it would refuse the trades that it now holds until they return.
+
 ## Each change's gain
 
 In simulated time, the worst p99 of 10 s went from 2.8 s, at 16 seats, to 1.03 s at 64 seats. `TestALostSiteIsHardlyNoticed` has 4 seats, and had 0.79 to 0.96 s in 30 runs. Those are with the first form.
@@ -86,6 +92,7 @@ So spares do not bind on ports of 1 Gbit/s, but they do where a site has under 3
 
 ## What is left
 
-- A member's first trade after the cut still takes two round trips of waiting, a dial, a handshake and a save: about 0.7 s, or 0.95 s if its second gateway is dead too. Members do not know gateways' sites, so they cannot avoid the second.
-- A gateway that members can reach, but that is cut off from the dealers, answers its pings. Its members leave it by hedges, as before.
+- A member's first trade after the cut still takes two round trips of waiting, a dial, a handshake and a save: about 0.7 s. Only a second connection, held open by every member, would save the dial and the handshake.
+- Members know the sites only of the gateways in genesis, as it named them. Beside a second dead gateway whose site is unknown, a trade takes 0.95 s if that is silent, and 2.6 s if it answers pings.
+- **The cost in an overload is not settled.** `dip` passed. `fivefold` had 55, 68 and 76% of its capacity, and the build before had 88 and 58% beside the last two. The load was 50 s late for want of CPU in all five, so they measure the machine.
 - TypeScript has no escapes.

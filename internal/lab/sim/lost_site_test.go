@@ -29,6 +29,8 @@ const (
 	outageSites = 4
 	// A member trades once in so long on average, as each of 200,000 does at 20,000 trades a second.
 	tradeEvery = 10 * time.Second
+
+	cutAt, healAt, outageEnd = 2 * time.Second, 17 * time.Second, 22 * time.Second
 )
 
 func siteOf(host netip.Addr) int { return int(host.As4()[3]) % outageSites }
@@ -80,11 +82,34 @@ func (l *timeline) String() string {
 }
 
 // A quarter of the dealers and of the gateways fall silent, and return. Each member meets its dead gateway by
-// itself, and some then dial the site's other one. Work takes no time here, so this shows the protocol's own waits.
+// itself, and must then avoid the site's other one. Work takes no time here, so this shows the protocol's own waits.
 func TestALostSiteIsHardlyNoticed(t *testing.T) {
 	t.Parallel()
-	const cutAt, healAt, end = 2 * time.Second, 17 * time.Second, 22 * time.Second
-	Run(t, Options{Seats: *siteSeats, Gateways: 2 * outageSites, Latency: acrossSites}, func(t *testing.T, c *Cluster) {
+	line := loseASite(t, func(from, to netip.Addr) bool { return isLost(from) != isLost(to) })
+	cut := int(cutAt / time.Second)
+	if longest := slices.Max(line.between(0, cut)); longest > 2*time.Second {
+		t.Errorf("a trade that was under way at the cut took %v", longest)
+	}
+	if longest := slices.Max(line.between(cut, int(outageEnd/time.Second))); longest > 1500*time.Millisecond {
+		t.Errorf("a trade after the cut took %v", longest)
+	}
+}
+
+// The lost gateways still answer members' pings, and only their dealers are out of reach.
+func TestASiteThatOnlyMembersReachIsHardlyNoticed(t *testing.T) {
+	t.Parallel()
+	line := loseASite(t, func(from, to netip.Addr) bool { return isLost(from) != isLost(to) && !isMember(from) && !isMember(to) })
+	if p99 := line.worstP99(); p99 > 1500*time.Millisecond {
+		t.Errorf("the worst p99 of 10 s is %v", p99)
+	}
+}
+
+func isLost(host netip.Addr) bool { return siteOf(host) == 0 && !isMember(host) }
+
+// loseASite severs some links for a while, as members trade, and returns their waits.
+func loseASite(t *testing.T, severed func(from, to netip.Addr) bool) *timeline {
+	line := &timeline{waits: make(map[int][]time.Duration)}
+	Run(t, Options{Seats: *siteSeats, Gateways: 2 * outageSites, Sites: outageSites, Latency: acrossSites}, func(t *testing.T, c *Cluster) {
 		members := make([]*client.Member, *siteRate*int(tradeEvery/time.Second))
 		g := startGrid(t, c, len(members))
 		var trades sync.WaitGroup
@@ -99,11 +124,10 @@ func TestALostSiteIsHardlyNoticed(t *testing.T) {
 
 		began, dials := time.Now(), g.dials.Load()
 		time.AfterFunc(cutAt, func() {
-			lost := func(host netip.Addr) bool { return siteOf(host) == 0 && !isMember(host) }
-			time.AfterFunc(healAt-cutAt, c.Network.Cut(func(from, to netip.Addr) bool { return lost(from) != lost(to) }))
+			time.AfterFunc(healAt-cutAt, c.Network.Cut(severed))
 		})
-		line, dice := timeline{waits: make(map[int][]time.Duration)}, rand.New(rand.NewPCG(1, 2))
-		for time.Since(began) < end {
+		dice := rand.New(rand.NewPCG(1, 2))
+		for time.Since(began) < outageEnd {
 			m, due := members[dice.IntN(len(members))], time.Since(began)
 			trades.Go(func() {
 				_, err := m.Submit(t.Context(), m.Address(), make([]byte, *siteBytes))
@@ -116,17 +140,10 @@ func TestALostSiteIsHardlyNoticed(t *testing.T) {
 		}
 		trades.Wait()
 		dials = g.dials.Load() - dials
-		t.Logf("the worst p99 of 10 s is %v, and %d members made %d connections%v", line.worstP99(), len(members), dials, &line)
-
-		cut := int(cutAt / time.Second)
-		if longest := slices.Max(line.between(0, cut)); longest > 2*time.Second {
-			t.Errorf("a trade that was under way at the cut took %v", longest)
-		}
-		if longest := slices.Max(line.between(cut, int(end/time.Second))); longest > 1500*time.Millisecond {
-			t.Errorf("a trade after the cut took %v", longest)
-		}
+		t.Logf("the worst p99 of 10 s is %v, and %d members made %d connections%v", line.worstP99(), len(members), dials, line)
 		if dials > int64(len(members))/2 {
 			t.Errorf("%d members made %d connections, though only a quarter of them lost their gateway", len(members), dials)
 		}
 	})
+	return line
 }
