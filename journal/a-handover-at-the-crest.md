@@ -40,7 +40,7 @@ Its 4,000 members add 5.5 ms each, or 22 core-seconds. A machine with five idle 
 
 | Change | Gain by itself |
 |---|---|
-| A refusal carries the next committee, for one call of a member at a time | One call and one round trip less. At seven seats the worst p99 went from 379 to 334 ms, and beside a dead third from 420 to 351. |
+| A refusal carries the next committee, for one call of a member at a time | One call and one round trip less. At seven seats, 104 of 134 refused trades fetched the committee before, and under a fifth do now. The gain in the worst p99 is within its spread: one run before had 379 ms, and twenty after had 324 to 394. Beside a dead third it was 420, and 329 to 569. |
 | A member does not check the founders' seal again, and keeps the tables with which it checks its splits | `BenchmarkANewCommittee` went from 5.5, 5.7 and 5.9 ms to 4.7, 3.4 and 4.5, in turn. The two were not timed apart. |
 
 A refusal that carries the committee has no more bytes than the fetch that it replaces. A second trade of the same member that is in flight beside it still fetches a copy.
