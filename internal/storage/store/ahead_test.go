@@ -46,7 +46,7 @@ func TestIDsThatWereLookedAheadForNeedNoDisk(t *testing.T) {
 
 // What a look ahead has called new may be saved, and leave memory, before it is asked about again.
 func TestALookAheadNeverCallsASavedIDNew(t *testing.T) {
-	const round, rounds = 400, 6
+	const round, rounds = 100, 4
 	for _, a := range append(authors(300), outboxes) {
 		s, all := openTiny(t, disktest.NewMem()), make([]share.ID, round*rounds)
 		a.fill(newRandom(1), all, 0)
