@@ -169,3 +169,46 @@ func TestTheBeatOutlastsAClosing(t *testing.T) {
 		t.Errorf("dealers that are only further away kept the beat at %v", b.period)
 	}
 }
+
+// Twenty gateways on noisy hosts kept the longest beat, whose own bursts made the delay that seemed to call for it.
+func TestACrowdedLedgerKeepsToTheMiddleBeat(t *testing.T) {
+	const ms = time.Millisecond
+	for _, machineBusy := range []bool{false, true} {
+		b, now := beat{period: batch.ShortestBeat, machineBusy: machineBusy}, time.Unix(0, 0)
+		for _, c := range []struct {
+			gateways   int
+			took, want time.Duration
+		}{
+			{6, 200 * ms, batch.ShortestBeat},
+			{20, 200 * ms, crowdedBeat},
+			{20, 1200 * ms, crowdedBeat},
+			{20, 3000 * ms, batch.LongestBeat},
+			{20, 1200 * ms, crowdedBeat},
+			{6, 200 * ms, batch.ShortestBeat},
+		} {
+			for block := range 120 {
+				now = now.Add(b.period)
+				b.listed.add(c.gateways, now)
+				b.observe(c.took)
+				if block >= 80 && b.period != c.want {
+					t.Fatalf("with %d gateways and blocks after %v, the beat is %v; busy: %t", c.gateways, c.took, b.period, machineBusy)
+				}
+			}
+		}
+	}
+}
+
+func TestOtherGatewaysBatchesCountTowardACrowd(t *testing.T) {
+	s := newSim(t, sharetest.New(t, 4), 1)
+	const length = 5 * time.Second
+	for at := time.Duration(0); at < length; at += batch.ShortestBeat / 20 {
+		s.after(at, func() {
+			s.p.Ordered(&batch.Certificate{}, func(int, int) { t.Error("a trade of this gateway was settled") })
+		})
+	}
+	s.load(100, length)
+	s.run()
+	if s.p.Beat() != crowdedBeat {
+		t.Errorf("the beat is %v", s.p.Beat())
+	}
+}

@@ -26,6 +26,9 @@
 // Otherwise the beat is never so long that its trades overflow a batch. It also doubles at once while new calls
 // wait over two beats for the gateway's CPU.
 //
+// While blocks list 14 batches or more for each beat, as with that many gateways, the beat is 200 ms, however busy the
+// machine. It is 400 ms only for as long as the time in work and queues is over 1.5 s.
+//
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
 // that have no certificate yet. Here the beat is the shortest that the waiting offers name. A dealer uses only its
@@ -61,7 +64,11 @@
 // batch in which refusals force a call-up, or would have, two later ones have no reserve, up to 16 ahead. A trade
 // is still saved only with q acks, each from a dealer that made the whole check.
 //
-// At that time it leaves out the seats that owe their signature, or the answer to an earlier batch. They are called
+// The reserve shrinks, down to ⌈f/3⌉ seats, while the last ack of a quorum often comes long after the first f + 1, as it does
+// when hosts stall now and then. It does not shrink in an overload or while the machine is busy, nor by a seat that is far behind.
+// While it has shrunk, up to 0.5 s of each batch's wait for stragglers is left out of the time by which the controller judges the dealers.
+//
+// At the time of a call-up the gateway leaves out the seats that owe their signature, or the answer to an earlier batch. They are called
 // up after as long again, and at most 2 s.
 //
 // If a quorum has answered a batch of 128 trades or more, and at most a twelfth of them need further acks, those go

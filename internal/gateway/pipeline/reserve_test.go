@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -198,5 +199,57 @@ func TestStragglersDoNotSwampAReserveThatIsBehind(t *testing.T) {
 	t.Logf("the slow dealers' queue reached %v, and the slowest trade took %v", worst, slices.Max(s.waits))
 	if len(s.waits) != s.trades || worst > time.Second {
 		t.Errorf("%d of %d trades were saved", len(s.waits), s.trades)
+	}
+}
+
+// Each answer is late by a time of its own, which no earlier one foretells. Most are a little late, and some by far more.
+func TestStallingHostsShrinkTheReserveUnlessCPUIsShort(t *testing.T) {
+	const ms, batches = time.Millisecond, 40
+	w := sharetest.New(t, 64)
+	play := func(machineBusy bool) *sim {
+		s, dice := newSim(t, w, 1), rand.New(rand.NewPCG(1, 2))
+		s.p.SetMachineBusy(machineBusy)
+		s.answer = func(int) (time.Duration, bool) {
+			late := dice.ExpFloat64() * float64([]time.Duration{10 * ms, 10 * ms, 10 * ms, 150 * ms}[dice.IntN(4)])
+			return 50*ms + time.Duration(late), true
+		}
+		s.load(200, batches*batch.ShortestBeat)
+		s.run()
+		slices.Sort(s.waits)
+		t.Logf("busy %t: median %v, slowest %v; %d unsealings of %d batches, %d call-ups",
+			machineBusy, s.waits[len(s.waits)/2], slices.Max(s.waits), s.unsealed, len(s.batches), s.callUps)
+		return s
+	}
+	calm, busy := play(false), play(true)
+	if median, was := calm.waits[len(calm.waits)/2], busy.waits[len(busy.waits)/2]; median > was*3/4 {
+		t.Errorf("the median is %v, against %v with a whole reserve", median, was)
+	}
+
+	calm.answer = func(int) (time.Duration, bool) { return 50 * ms, true }
+	calm.load(200, 60*batch.ShortestBeat)
+	calm.run()
+	if size, _ := calm.p.reserveSizes(); size != 18 {
+		t.Errorf("once the hosts are steady, the reserve has %d seats", size)
+	}
+}
+
+func TestOnlyABoundedWaitForStragglersIsHiddenFromTheController(t *testing.T) {
+	const ms = time.Millisecond
+	p, sent := newSim(t, sharetest.New(t, 64), 1).p, time.Unix(1, 0)
+	excused := func(lastAck time.Duration) time.Duration {
+		return p.excused(&flight[int]{
+			signedAt: sent.Add(50 * ms), delivered: sent.Add(90 * ms), thresholdAt: sent.Add(200 * ms), acked: sent.Add(lastAck),
+		})
+	}
+	if got := excused(400 * ms); got != 0 {
+		t.Errorf("with no stragglers so far, %v is excused", got)
+	}
+	p.straggling = stragglerWeight
+	if short, long := excused(400*ms), excused(5*time.Second); short != 240*ms || long != maxExcused {
+		t.Errorf("%v and %v are excused", short, long)
+	}
+	p.decision.Full = true
+	if got := excused(400 * ms); got != 0 {
+		t.Errorf("in an overload, %v is excused", got)
 	}
 }
