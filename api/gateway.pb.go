@@ -931,7 +931,9 @@ type ReadRequest struct {
 	// Seats not to ask: bit i stands for seat i.
 	Avoid uint64 `protobuf:"fixed64,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// Optional: the header and seal of a block that the dealers may have voted for and not seen sealed.
-	Sealed        []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed []byte `protobuf:"bytes,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Optional: as in BlocksRequest.
+	GrantClaim    []byte `protobuf:"bytes,5,opt,name=grant_claim,json=grantClaim,proto3" json:"grant_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +992,13 @@ func (x *ReadRequest) GetAvoid() uint64 {
 func (x *ReadRequest) GetSealed() []byte {
 	if x != nil {
 		return x.Sealed
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetGrantClaim() []byte {
+	if x != nil {
+		return x.GrantClaim
 	}
 	return nil
 }
@@ -1976,12 +1985,14 @@ const file_sealed_v1_gateway_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\rR\x05entry\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\"*\n" +
 	"\x14ManifestPartResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"e\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"\x86\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12\x12\n" +
 	"\x04want\x18\x02 \x01(\rR\x04want\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\x06R\x05avoid\x12\x16\n" +
-	"\x06sealed\x18\x04 \x01(\fR\x06sealed\";\n" +
+	"\x06sealed\x18\x04 \x01(\fR\x06sealed\x12\x1f\n" +
+	"\vgrant_claim\x18\x05 \x01(\fR\n" +
+	"grantClaim\";\n" +
 	"\fReadResponse\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sealed.v1.AnswerR\aanswers\"4\n" +
 	"\x06Answer\x12\x12\n" +

@@ -26,6 +26,8 @@ const (
 	firstWindow, leastWindow = 32 << 10, 8 << 10
 	// maxEntryWindows is the size, in windows, above which an entry is fetched in parts.
 	maxEntryWindows = 2
+	// overtakingFactor is how many times an entry's size the later ones must have, that were served promptly, to have overtaken it.
+	overtakingFactor = 2
 )
 
 // A congestion window bounds the bytes that a stream has in flight by what its link carries in the targetDelay.
@@ -33,10 +35,15 @@ const (
 //
 // Dealers' answers are encrypted for one attempt, so they cannot be pulled in pieces from different gateways.
 type congestion struct {
+	// grantClaim is an encoded read.GrantClaim or nil. A crowded gateway serves settlement first once it has
+	// seen that. It goes with every page and every read, since the two go to different gateways.
+	grantClaim []byte
+
 	mu       sync.Mutex
 	window   int64
 	inFlight int64       // the bytes of the entries that are being fetched
 	queue    []*transfer // the entries that wait for room, by position
+	flying   []*transfer // those that are being fetched, in the order of their admission
 	dividing bool        // an entry is being fetched in parts
 	rotation rotation
 
@@ -47,8 +54,8 @@ type congestion struct {
 	reset   chan struct{} // closed and replaced when the window is found to be far too large
 }
 
-func newCongestion() *congestion {
-	return &congestion{window: firstWindow, reset: make(chan struct{}), rotation: rotation{latest: make(map[*gateway]entryTime)}}
+func newCongestion(grantClaim []byte) *congestion {
+	return &congestion{grantClaim: grantClaim, window: firstWindow, reset: make(chan struct{}), rotation: rotation{latest: make(map[*gateway]entryTime)}}
 }
 
 // A transfer is the fetching of one page of blocks, or of some of one entry's trades.
@@ -64,6 +71,7 @@ type transfer struct {
 	admitted chan struct{}
 	divided  bool
 	ahead    int64  // the bytes in flight when it was admitted
+	passedBy int64  // the bytes of the entries that were admitted after it, and have been served promptly
 	winner   timing // of the longest call of the gateway that served it
 
 	cameEmpty atomic.Bool  // some gateway has answered that the page has no blocks
@@ -124,7 +132,7 @@ func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Con
 	switch cause := context.Cause(racing); {
 	case err == nil:
 		served()
-		t.link.measure(t)
+		t.link.measure(t, m.ledger.options.Patience)
 	case ctx.Err() != nil || !errors.Is(err, context.Canceled):
 	case cause == errReset:
 		return errReset
@@ -132,6 +140,20 @@ func (t *transfer) runOnce(ctx context.Context, m *Member, race func(context.Con
 		return fmt.Errorf("%w (%w)", excuse, cause)
 	}
 	return err
+}
+
+// isEntry reports whether t, which may be nil, fetches trades and not a page.
+func (t *transfer) isEntry() bool { return t != nil && t.position > 0 }
+
+// overtaken reports whether the link has shown that it is not what holds an entry up. A stream yields in order,
+// so all that comes after such an entry waits for it. The transfer may be nil.
+func (t *transfer) overtaken() bool {
+	if !t.isEntry() {
+		return false
+	}
+	t.link.mu.Lock()
+	defer t.link.mu.Unlock()
+	return t.passedBy > overtakingFactor*t.bytes
 }
 
 // hold returns how long a transfer's first attempt should have before a hedge shares the link with it. That is zero unless
@@ -225,6 +247,7 @@ func (t *transfer) release() {
 		c.dividing = false
 	} else if t.position > 0 {
 		c.inFlight -= t.bytes
+		c.flying = slices.DeleteFunc(c.flying, func(other *transfer) bool { return other == t })
 	}
 	c.admit()
 }
@@ -238,6 +261,7 @@ func (c *congestion) admit() {
 		switch {
 		case !t.divided:
 			c.inFlight += t.bytes
+			c.flying, t.passedBy = append(c.flying, t), 0
 		case c.dividing:
 			return
 		default:
@@ -250,11 +274,16 @@ func (c *congestion) admit() {
 
 // measure moves the window towards what a transfer has shown, by its part of the load.
 // A prompt answer never shrinks it, since the stream may have had too little to fill the link.
-func (c *congestion) measure(t *transfer) {
+func (c *congestion) measure(t *transfer, patience time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call := t.winner
 	c.served, c.took = time.Now(), call.took
+	if call.took <= patience {
+		for _, earlier := range c.flying[:max(slices.Index(c.flying, t), 0)] {
+			earlier.passedBy += t.bytes
+		}
+	}
 	// The wait for the first byte may have been spent behind other answers, and the silence cannot have been.
 	c.latency = min(max(c.latency, call.silence), call.waited, 2*targetDelay)
 	took := max(call.took-c.latency, min(call.took, targetDelay/maxGainOverLatency), targetDelay/maxGain)

@@ -24,6 +24,7 @@ type narrowSite struct {
 	gateways []*fake
 	drafts   []*share.Draft
 	pipes    map[string]*pipeListener
+	steps    int // that a stream reads ahead, or zero for the usual number
 
 	rate    atomic.Int64 // in bytes a second, or zero for no limit
 	upward  bool         // the link is as narrow towards the gateways
@@ -72,6 +73,7 @@ func (s *narrowSite) member(t *testing.T, keys *client.Keys) *client.Member {
 			t.Fatal(err)
 		}
 		t.Cleanup(l.Close)
+		l.ReadAhead(s.steps)
 		if m := l.Member(keys); m.Gateway() == s.gateways[0].Name {
 			return m.WithTimeout(time.Minute)
 		}

@@ -198,7 +198,7 @@ func TestAStreamsTimeoutQuotesTheGateways(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		l, m := bareMember()
 		l.gateways, m.timeout = []*gateway{new(gateway)}, 10*time.Second
-		page := &transfer{link: newCongestion()}
+		page := &transfer{link: newCongestion(nil)}
 		err := page.run(t.Context(), m, func(ctx context.Context, m *Member) error {
 			return saveAt(ctx, m, func(*gateway) (time.Duration, error) { return 0, code.Unavailable.Errorf("no dealers") })
 		})

@@ -75,6 +75,7 @@ type vice struct {
 	dealers   read.Source                                                   // answers queries in place of the world
 	shown     func(sealed []byte) error                                     // sees what each look-up and read carries, and may fail it
 	claimed   func(grantClaim []byte)                                       // sees what each call for blocks carries
+	readClaim func(grantClaim []byte)                                       // and each read
 	registry  uint64                                                        // the height that it passes off as the last
 	record    func(*ledger.RegistryRecord)
 	notice    *notice
@@ -395,6 +396,9 @@ func (f *fake) ManifestPart(_ context.Context, r *api.ManifestPartRequest) (*api
 }
 
 func (f *fake) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	if see := f.get().readClaim; see != nil {
+		see(r.GrantClaim)
+	}
 	if err := f.show(r.Sealed); err != nil {
 		return nil, err
 	}

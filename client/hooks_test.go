@@ -79,3 +79,6 @@ func (l *Ledger) SkipFirstProof() {
 
 // Idle leaves the Ledger's lease as it would be after so long without a call.
 func (l *Ledger) Idle(d time.Duration) { l.lease.since.Store(new(l.lease.since.Load().Add(-d))) }
+
+// ReadAhead sets how many entries and blocks the ledger's streams read ahead.
+func (l *Ledger) ReadAhead(steps int) { l.streamSteps = steps }

@@ -18,6 +18,8 @@ const (
 	// hedgeGrowth is how many times longer a hedge waits for each token that has been spent.
 	// Two silent gateways suggest that the ledger has stalled, and that more copies would not help.
 	hedgeGrowth = 3
+	// promptHedges is how many hedges of an overtaken entry wait no longer for the tokens that are spent. The first may go to a starved gateway.
+	promptHedges = 2
 	// maxHedgeDelay is the longest wait for a hedge, in multiples of the Patience. A call so reaches 15 gateways in a minute.
 	maxHedgeDelay = 4
 	// shedPatience is for how long a call that is shed dials only fallbacks, in multiples of the Patience. An honest
@@ -226,11 +228,14 @@ func (r *race) hedgeAt(now time.Time) (at time.Time, full bool) {
 	if running <= r.hedges {
 		return at, false
 	}
-	if hold := r.transfer.hold(r.ledger); hold > 0 && r.hedges == 0 {
+	overtaken := r.transfer.overtaken()
+	if hold := r.transfer.hold(r.ledger); hold > 0 && r.hedges == 0 && !overtaken {
 		return at.Add(hold), true
 	}
 	wait := r.overdue
 	switch {
+	case overtaken && r.hedges < promptHedges: // each still takes a token
+		return at.Add(wait), true
 	case r.transfer != nil: // a gateway may hold a stream's poll for half the Patience
 		wait = max(wait, r.patience)
 	case r.probing && r.hedges == 0 && r.lanes[0].running: // nearly every trade of a quiet controller is a probe while its gateway is down
@@ -306,6 +311,9 @@ func (r *race) pause(now time.Time) time.Duration {
 	// Nothing signals that the budget has a token, so a call looks, but ever less often: a busy process may have thousands waiting.
 	pause := min(max(now.Sub(r.began)/4, r.patience/8), r.patience)
 	longest := min(r.escapePause(now), r.patience)
+	if r.transfer.isEntry() { // nothing signals that it has been overtaken
+		longest = min(longest, r.patience/4)
+	}
 	if at, full := r.hedgeAt(now); full && now.Before(at) {
 		return min(at.Sub(now), longest)
 	}
@@ -334,7 +342,8 @@ func (r *race) stop(l *lane, err error, now time.Time) {
 }
 
 // won shuns the gateways that had a head start and still lost, and gives the call's tokens back if the
-// winner was prompt. A loser that served other calls promptly meanwhile was not at fault, so then it does neither.
+// winner was prompt. A loser that served other calls promptly meanwhile was not at fault, so then it does neither,
+// except that a stream's entry which was overtaken gets its tokens back.
 func (r *race) won(winner *lane, now time.Time) {
 	took, refund := now.Sub(winner.began), r.spent
 	winner.health[r.duty].served(took < r.overdue, now) // before stop wakes a call that may follow this one
@@ -345,6 +354,7 @@ func (r *race) won(winner *lane, now time.Time) {
 		case !l.running:
 		case l.began.Before(winner.began) && l.health[r.duty].get().prompt.Before(winner.began):
 			r.stop(l, errNoAnswer, now)
+		case l.began.Before(winner.began) && r.transfer.overtaken(): // its gateway is sound, and this one read was stuck
 		default:
 			refund--
 		}

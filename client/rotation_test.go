@@ -7,8 +7,9 @@ import (
 
 // A stream yields in order, so it moves at the pace of its slowest entries. All six gateways are busy, and one is far slower than the rest.
 func TestOneSlowGatewayDoesNotSetAStreamsPace(t *testing.T) {
-	const usual, entries = 1200 * time.Millisecond, 768 // six times what a stream works on at once
+	const usual, entries = 1200 * time.Millisecond, 768 // six times what a stream reads ahead, with a block for each
 	onALink(t, 6, func(t *testing.T, s *narrowSite) {
+		s.steps = 256
 		s.trade(entries, 1, 10)
 		secondHalf := func(slowest time.Duration) time.Duration {
 			for _, f := range s.gateways {

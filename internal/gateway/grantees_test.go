@@ -39,6 +39,25 @@ func (r *rig) claim(caller, named, holder int) error {
 	return err
 }
 
+// A stream's reads go to gateways that it has asked for no page.
+func TestAReadClaimsAGrantAsAPageDoes(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.trade(1)
+		r.grant(0)
+		secret, _ := r.members[0].GrantKey()
+		claim := read.NewGrantClaim(r.genesis.ID(), r.members[0].Address().Sign, &secret)
+		query := &read.Query{Epoch: 1, Height: 1, Reader: claim.Key, Ephemeral: claim.Key, Secret: read.KeyShares, Trades: []int{0}}
+		r.client.Read(r.ctx, r.as(0), &api.ReadRequest{Query: wire.Marshal(query), Want: 1, GrantClaim: wire.Marshal(claim)}) // its answer does not matter
+		time.Sleep(2 * grantsInterval)
+		r.must(r.asking(0, func(_ context.Context, v *visit) error {
+			if v.limiter != r.gateway.Load().limiters.granted {
+				t.Error("the holder of a grant is served as one of the crowd")
+			}
+			return nil
+		}))
+	})
+}
+
 // asking serves a member's call for blocks.
 func (r *rig) asking(member int, serve func(context.Context, *visit) error) error {
 	g := r.gateway.Load()

@@ -697,4 +697,5 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [988](988-a-first-split-for-an-old-audit-key.md) | A member's first trade after a change of the audit key is also split for the old one | fixed |
 | [989](989-one-members-backlog-shut-out-the-rest.md) | One member's backlog had a gateway refuse quiet members | fixed |
 | [1020](1020-a-count-of-lost-trades-could-stand-for-others.md) | A count of lost trades could stand for others, and a new office could not repeat a month | fixed |
+| [1021](1021-one-stuck-read-held-settlement-for-seconds.md) | One stuck read held settlement up for seconds, and other gateways served it as one of the crowd | fixed |
 | [1080](1080-the-load-panics-at-a-setback-while-warming.md) | The lab's load panics at a setback while its clients warm | fixed |
