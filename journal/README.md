@@ -178,6 +178,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [period-ends](period-ends.md) | Ending a period on the dealers' evidence. |
 | [proven-tables](proven-tables.md) | How the office proves its tables at each answer. |
 | [totals-by-day](totals-by-day.md) | A statement that does not grow with the month's deals. |
+| [office-intake](office-intake.md) | What bound an office's intake: indexes by member, and one stuck read in a stream. |
 | [settlement-files](settlement-files.md) | Keeping a settlement's file whole, and of one ledger. |
 | [runbook](runbook.md) | Rehearsing the runbook and firing the alert rules, and where they were wrong. |
 | [setup](setup.md) | Founding among rivals, the authority's acts, audits, and saving once across a crash. |
