@@ -53,6 +53,19 @@ A refusal that carries the committee has no more bytes than the fetch that it re
 | Skipping the outgoing committee's certificate, when that one is pinned | A member passes the proof on in receipts and in its checkpoint, so a gateway could spoil those. |
 | One signature for all of a node's links, over a Merkle tree of them | It would save about 7 of the 69 core-seconds, and changes the links' handshake, which must roll. |
 
+## Real processes, with 16 dealers
+
+These ran `crest` at 600 deals a second with 4,000 real clients, cut to 38 s, on 32 nodes with their files in memory. Other work shared the twenty cores, so they are weak evidence. Each saved every deal.
+
+| Run | Median before the handover, ms | In the worst second after it | Worst p99 | The load was late there by |
+|---|---|---|---|---|
+| As it is | 330 | 824 | 1,059 | 117 |
+| The same, with the beat logged | 400 | 454, until other work came back | 1,976, from that work, before the handover | Under 50 |
+| With a beat of at most 200 ms | 360 | 684 | 1,000 | 400 |
+
+In the first, the median stayed over 600 ms for seven seconds after the closing and came down in steps, with the load nearly on time. That looks like the beat, and the second run showed how it moves: on a busy machine a burst doubled it twice within 2 s, and each halving then took 16 blocks, or nearly 6 s.
+**So a burst of a second or two can cost ten seconds of slow trades.** Halving after a time, and not after 16 blocks, is the next thing to try. It was not built, since it must be played against the overloads of CPU, and this host could not tell.
+
 ## Beside a dead third
 
 An earlier grid saved 5,000 to 11,000 of 19,000 a second through a handover beside 21 dead dealers. The guess was that the new epoch's gateways forget who is dead, or that winners' fetches multiply the bytes.
