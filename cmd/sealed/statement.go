@@ -36,7 +36,7 @@ type statementCommand struct {
 	Through      *uint64 `placeholder:"POSITION" help:"With --corrections, the position to which they lead. The default is the ledger's last."`
 	StillWithout string  `placeholder:"POSITIONS" help:"With --corrections, the written-off trades that do not count at that position."`
 
-	// Earlier releases took these. They are refused with advice, since a count must never be taken for a position.
+	// Earlier releases took these. A count of 0 still means none. Any other is refused with advice, since it must never be taken for a position.
 	Lost        *uint64 `hidden:""`
 	LostThrough *uint64 `hidden:""`
 }
@@ -65,6 +65,9 @@ func (c *statementCommand) period() (p office.Period, err error) {
 		p = office.Days(first, months, days, zone)
 	}
 	p.Interval, p.Member, p.Without, p.StillWithout = c.Interval, c.Member, office.Positions(c.Without), office.Positions(c.StillWithout)
+	if c.Lost != nil {
+		p.Without = office.None
+	}
 	if c.AsOf != nil {
 		p.AsOf = *c.AsOf
 	}
@@ -81,7 +84,7 @@ func (c *statementCommand) Validate() error {
 	switch {
 	case c.Zone == "":
 		return errors.New("--zone: name the time zone, such as Europe/Berlin or UTC")
-	case c.Lost != nil || c.LostThrough != nil:
+	case c.Lost != nil && (*c.Lost != 0 || c.Without != "") || c.LostThrough != nil:
 		return errors.New("--lost, --lost-through: a count no longer names the written-off trades; give their positions, as in --without 5-9,12, or --without none")
 	case c.AsOf != nil && *c.AsOf == 0 || c.Through != nil && *c.Through == 0:
 		return errors.New("--as-of, --through: positions start at 1")
@@ -186,6 +189,7 @@ func (c *statementCommand) report(to io.Writer, s *office.Summary, whole bool) {
 	}
 	totals := !c.Corrections
 	say(totals, "As of position %d. Trades refused up to there: %d.", s.AsOf, s.Refused)
+	say(totals && s.Lost > 0, "Trades written off: %d. They do not count in this statement.", s.Lost)
 	say(totals && whole, "To repeat this, give --as-of %d --without %s.", s.AsOf, s.Without)
 	say(!totals && whole, "These corrections lead to position %d. For the next ones, give --as-of %[1]d --without %s.", s.Through, s.StillWithout)
 	say(!totals && c.ofManyMonths() && c.Before == "", "They are for every month, even those that you have not billed yet. --before leaves those out.")
