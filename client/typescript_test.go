@@ -26,6 +26,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -65,6 +66,8 @@ type task struct {
 	TimeoutMs  int64           `json:"timeoutMs,omitempty"`
 	PatienceMs int64           `json:"patienceMs,omitempty"`
 	NoRoster   bool            `json:"noRoster,omitempty"`
+	Terms      *deal.Terms     `json:"terms,omitempty"`
+	Offer      *deal.Offer     `json:"offer,omitempty"`
 }
 
 type reply struct {
@@ -74,7 +77,8 @@ type reply struct {
 	ID              client.ID
 	Repeated        bool
 	Body, Draft     []byte
-	Receipt         json.RawMessage
+	Receipt, Offer  json.RawMessage
+	Verdict         verdict
 }
 
 func newScript(t *testing.T) *script {

@@ -280,3 +280,17 @@ func BenchmarkJudge(b *testing.B) {
 		})
 	}
 }
+
+// The taker would be told that such a deal had taken effect, and every reader would call it bad_terms.
+func TestNoOfferHasAnExtensionThatReadersRefuse(t *testing.T) {
+	m, extended := markettest.New(t, "ann", "bob"), terms
+	extended.Extensions = []byte("\xa1\x1b\x7f\xff\xff\xff\xff\xff\xff\xff\x00")
+	if got := outcome(judge(t, m, m.Deal(extended))); got != "deal" {
+		t.Errorf("with the highest key the verdict is %s", got)
+	}
+	extended.Extensions = []byte("\xa1\x1b\x80\x00\x00\x00\x00\x00\x00\x00\x00")
+	offer := &deal.Offer{Kind: deal.KindDeal, Ledger: m.Roster.Ledger, Terms: extended, Maker: "ann"}
+	if offer.Sign(m.Keys["ann"]) == nil {
+		t.Errorf("an offer with the key 2^63 is valid, and its verdict is %s", outcome(judge(t, m, m.Accept(offer))))
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -161,7 +162,7 @@ func (t *Terms) encode() ([]byte, error) {
 	}
 	var fields map[uint64]cbor.RawMessage
 	if !bytes.Equal(extensionsOf(t.Extensions), t.Extensions) {
-		return nil, errors.New("the extensions are not a deterministic CBOR map from keys above 9 to integers or strings")
+		return nil, errors.New("the extensions are not a deterministic CBOR map from keys of 10 to 2^63-1 to integers or strings")
 	}
 	if err := cmp.Or(decoder.Unmarshal(data, &fields), decoder.Unmarshal(t.Extensions, &fields)); err != nil {
 		return nil, err
@@ -182,7 +183,7 @@ func extensionsOf(data []byte) []byte {
 	maps.DeleteFunc(fields, func(key uint64, value any) bool {
 		switch value.(type) {
 		case uint64, int64, string, []byte:
-			return key <= lastKnownKey
+			return key <= lastKnownKey || key > math.MaxInt64 // decodeTerms reads no higher key
 		}
 		return true
 	})

@@ -699,3 +699,4 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1020](1020-a-count-of-lost-trades-could-stand-for-others.md) | A count of lost trades could stand for others, and a new office could not repeat a month | fixed |
 | [1021](1021-one-stuck-read-held-settlement-for-seconds.md) | One stuck read held settlement up for seconds, and other gateways served it as one of the crowd | fixed |
 | [1080](1080-the-load-panics-at-a-setback-while-warming.md) | The lab's load panics at a setback while its clients warm | fixed |
+| [1160](1160-an-offer-that-no-reader-would-bill.md) | An offer could be accepted with no error, and then be refused by every reader | fixed |

@@ -7,10 +7,7 @@ import type { Trade } from "./draft.js";
 import { type Bytes, bytes, checking, decode, ensure, equal, join, SealedError, u64, utf8, VERSION } from "./wire.js";
 
 /** A sale of energy, to be delivered from start until end. */
-export interface EnergyTrade {
-  /** Signing keys. */
-  seller: Bytes;
-  buyer: Bytes;
+export interface Sale {
   /** Millionths of the currency for a kWh. Below zero the seller pays. */
   price: number;
   amountWh: number;
@@ -20,30 +17,43 @@ export interface EnergyTrade {
   note?: string;
 }
 
+/** A sale that only its author signs. The office bills deals, and none of these. */
+export interface EnergyTrade extends Sale {
+  /** Signing keys. */
+  seller: Bytes;
+  buyer: Bytes;
+}
+
 const MAGIC = utf8("ENRG");
 const MAX_PRICE = 1e9;
 const MAX_AMOUNT_WH = 1e9;
 const MAX_NOTE_BYTES = 4096;
-const LAST_SECOND = 253402300799; // of the year 9999
+export const LAST_SECOND = 253402300799; // of the year 9999
 
-const seconds = (time: Date) => time.getTime() / 1000;
-const within = (n: number, least: number, most: number) => Number.isInteger(n) && least <= n && n <= most;
+export const seconds = (time: Date) => time.getTime() / 1000;
+export const within = (n: number, least: number, most: number) => Number.isInteger(n) && least <= n && n <= most;
 
 function check(t: EnergyTrade): EnergyTrade {
   const rule = (holds: boolean, reason: string) => ensure(holds, "malformed", `energy trade: ${reason}`);
   rule(t.seller.length === 32 && t.buyer.length === 32 && !equal(t.seller, t.buyer), "the seller and the buyer are not two keys");
+  checkSale(t, rule);
+  return t;
+}
+
+/** Puts each limit of a sale to a rule, which throws if it does not hold. */
+export function checkSale(t: Sale, rule: (holds: boolean, reason: string) => void) {
   rule(within(t.price, -MAX_PRICE, MAX_PRICE), `the price is not a whole number within ${MAX_PRICE} of zero`);
   rule(within(t.amountWh, 1, MAX_AMOUNT_WH), `the amount is not a whole number from 1 to ${MAX_AMOUNT_WH} Wh`);
   rule(
     within(seconds(t.start), 0, LAST_SECOND) && within(seconds(t.end), seconds(t.start) + 1, LAST_SECOND),
     "the delivery does not start before it ends, in whole seconds of the years 1970 to 9999",
   );
-  rule(utf8(t.note ?? "").length <= MAX_NOTE_BYTES, `the note has over ${MAX_NOTE_BYTES} bytes`);
-  return t;
+  const note = t.note ?? "";
+  rule(utf8(note).length <= MAX_NOTE_BYTES && !/\p{Surrogate}/u.test(note), `the note is not Unicode of at most ${MAX_NOTE_BYTES} bytes`);
 }
 
 /** What the buyer owes the seller, exactly, in billionths of the currency. */
-export const energyValue = (t: EnergyTrade): bigint => BigInt(t.price) * BigInt(t.amountWh);
+export const energyValue = (t: Pick<Sale, "price" | "amountWh">): bigint => BigInt(t.price) * BigInt(t.amountWh);
 
 /** Returns the body to submit. */
 export function encodeEnergy(t: EnergyTrade): Bytes {
@@ -86,10 +96,15 @@ export function openEnergy(saved: Trade & { roster: RosterRef }, roster: Roster)
   return decodeBetween(saved.body, saved.author, saved.to.sign);
 }
 
+/** Reports whether the seller and the buyer are these two signing keys, in either order. */
+export function isBetween(t: EnergyTrade, author: Bytes, to: Bytes): boolean {
+  const sells = (seller: Bytes, buyer: Bytes) => equal(t.seller, seller) && equal(t.buyer, buyer);
+  return sells(author, to) || sells(to, author);
+}
+
 function decodeBetween(body: Bytes, author: Bytes, to: Bytes): EnergyTrade {
   const t = decodeEnergy(body);
-  const sells = (seller: Bytes, buyer: Bytes) => equal(t.seller, seller) && equal(t.buyer, buyer);
-  ensure(sells(author, to) || sells(to, author), "malformed", "wrong_parties");
+  ensure(isBetween(t, author, to), "malformed", "wrong_parties");
   return t;
 }
 

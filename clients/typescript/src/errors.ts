@@ -25,6 +25,7 @@ export class PendingError extends SealedError {
 /**
  * The order's key has a trade that is not this order, or may not be. A repeat gives the same answer.
  * The code is replayed if that trade binds, ended if it binds nobody, and written_off if it cannot be read.
+ * It is expired_offer if the trade accepts an offer too late.
  */
 export class FinalError extends SealedError {
   constructor(

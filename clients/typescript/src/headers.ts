@@ -3,6 +3,7 @@
 import type { Calls } from "./calls.js";
 import type { Header } from "./committees.js";
 import type { Deadline } from "./deadline.js";
+import type { Address } from "./keys.js";
 import type { Proofs } from "./proofs.js";
 import type { RosterView } from "./rosterview.js";
 import type { Receipt } from "./verifier.js";
@@ -21,6 +22,30 @@ export class Headers {
   /** Returns the header of the last block. If that is dated before wantedMs, the dealers are asked for another. */
   prove(rest: Deadline, wantedMs = 0): Promise<Header> {
     return this.calls.run("proving", rest(), (service) => this.rosters.tip(service, wantedMs));
+  }
+
+  /** Returns the address that a name has under the roster of a tip that is proven during the call. */
+  async resolve(name: string, rest: Deadline): Promise<Address> {
+    const { roster: inForce } = await this.prove(rest);
+    return (await this.rosters.atTip(inForce, rest)).address(name, inForce.number);
+  }
+
+  /** Returns the name of this member. It proves the tip only if the roster at hand lacks its key. */
+  async nameOf({ sign }: Address, rest: Deadline): Promise<string> {
+    const name = this.rosters.roster?.nameOf(sign) ?? (await this.rosters.atTip((await this.prove(rest)).roster, rest)).nameOf(sign);
+    ensure(name, "unknown_member", "this member's key is not on the roster in force; have its card admitted");
+    return name;
+  }
+
+  /**
+   * Reports whether the ledger has sealed a block that is dated timeMs or later. It says no only by a block that was proposed during
+   * the call. The one after the present tip will not do, since an outage may have come between its date and its seal.
+   */
+  async reached(timeMs: number, rest: Deadline): Promise<boolean> {
+    const first = await this.prove(rest);
+    let tip = first;
+    while (tip.timeMs < timeMs && tip.height < first.height + 2) tip = await this.dated(tip.timeMs + 1, rest);
+    return tip.timeMs >= timeMs;
   }
 
   /**
@@ -44,11 +69,11 @@ export class Headers {
   }
 
   /** Waits for a block that is dated wantedMs or later, since an idle ledger makes none unasked. */
-  async dated(wantedMs: number, rest: Deadline): Promise<void> {
+  async dated(wantedMs: number, rest: Deadline): Promise<Header> {
     for (let pauseMs = this.calls.patienceMs / 32; ; pauseMs = Math.min(2 * pauseMs, this.calls.patienceMs)) {
-      const { timeMs } = await this.prove(rest, wantedMs);
-      if (timeMs >= wantedMs) return;
-      const late = `the ledger's last block is dated ${new Date(timeMs).toISOString()}, and no later one has come; check this machine's clock`;
+      const tip = await this.prove(rest, wantedMs);
+      if (tip.timeMs >= wantedMs) return tip;
+      const late = `the ledger's last block is dated ${new Date(tip.timeMs).toISOString()}, and no later one has come; check this machine's clock`;
       ensure(rest().timeoutMs! > 2 * pauseMs, "unavailable", late);
       await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }

@@ -2,6 +2,10 @@
 // or in Node with openProfile of "@tidewater/sealed/node".
 
 export { decodeEnergy, encodeEnergy, energyValue, type EnergyTrade, openEnergy } from "./energy.js";
+export type { Proposal } from "./deals.js";
+export { type Offer, parseOffer } from "./offer.js";
+export type { Terms } from "./terms.js";
+export { judge, type Verdict } from "./verdict.js";
 export type { CallOptions } from "./failover.js";
 export type { Route } from "./gateway.js";
 export type { Listing } from "./genesis.js";

@@ -12,14 +12,14 @@ function expect(holds: unknown, what: string): asserts holds {
 /** Drops the byte order mark that Node leaves in the text of a file. */
 export const unmarked = (text: string) => text.replace(/^\ufeff/, "");
 
-/** JSON.parse keeps the last of repeated fields and rounds numbers, so this goes over the tokens as well. */
-export function parseStrictly<T>(json: string, shape: Shape<T>): T {
+/** JSON.parse keeps the last of repeated fields and rounds numbers, so this goes over the tokens as well. Only a signed file may have negative numbers. */
+export function parseStrictly<T>(json: string, shape: Shape<T>, { signed = false } = {}): T {
   const value = JSON.parse(unmarked(json));
   const objects: Set<string>[] = [];
   for (const [token, text, colon] of json.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|[-\d][-+.\deE]*/g)) {
     if (token === "{") objects.push(new Set());
     else if (token === "}") objects.pop();
-    else if (!text) expect(/^\d+$/.test(token), "a number of digits alone");
+    else if (!text) expect(/^\d+$/.test(token) || (signed && /^-[1-9]\d*$/.test(token)), "a number of digits alone");
     else if (colon) {
       const [names, name] = [objects[objects.length - 1], JSON.parse(text)];
       expect(!names.has(name), `the field ${text} only once`);

@@ -26,7 +26,7 @@ export interface OrderKey {
   ripensMs?: number;
 }
 
-const formatTime = (ms: number) => `${new Date(ms).toISOString().slice(0, 19)}Z`;
+export const formatTime = (ms: number) => `${new Date(ms).toISOString().slice(0, 19)}Z`;
 
 /** Returns a new key for an order. Make it when the order is made, store it with the order, and pass the same key in every attempt. */
 export function newKey(now = new Date()): string {

@@ -34,7 +34,13 @@ export interface Order {
 export type Placed = Receipt & { readonly repeated: boolean };
 
 /** An order or a withdrawal, which has no counterparty. */
-type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefined });
+type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefined }) & {
+    /** May refuse a new draft, by the counterparty's address. The refusal is thrown only once the key's slot has then been found empty. */
+    check?: (to: Address) => Promise<void>;
+  };
+
+/** Ends the search of Orders.outcome, in place of a draft. */
+const UNSAVED = new SealedError("unknown_id", "the key has no trade");
 
 /** The member's cards under one header. */
 interface Footing {
@@ -73,7 +79,7 @@ export class Orders {
   }
 
   /** Refuses a key that the ledger's predecessor may have saved. That ledger cannot be asked, so it counts as a card that is lost. */
-  #ensureNotOfPredecessor(key: OrderKey) {
+  ensureNotOfPredecessor(key: OrderKey) {
     const old = this.settings.predecessor;
     if (!old || (key.ripensMs ?? 0) > old.ended_ms || key.text.includes(this.keyMark)) return;
     const ids = this.keys.map((keys) => hex(slotId(keys.slot(unhex(old.ledger), key.birth, key.text))));
@@ -105,7 +111,7 @@ export class Orders {
     if (oldId) return this.#judgeOld(given, oldId, rest);
 
     const order = { ...given, key: parseOrderKey(given.key) };
-    this.#ensureNotOfPredecessor(order.key);
+    this.ensureNotOfPredecessor(order.key);
     const saved = await this.headers.firstOrReceipt(this.idOf(order.key), rest);
     for (const sent: Draft[] = []; ;) {
       const footing = await this.#footing(order.key, rest);
@@ -113,6 +119,12 @@ export class Orders {
       const answer = (await this.#askRetiredCards(order, footing, rest)) ?? (await this.#fill(order, footing, sent, saved, rest));
       if (answer) return answer;
     }
+  }
+
+  /** Answers as place does for a key that has a trade, and returns nothing for one that provably has none. It saves nothing. */
+  outcome(order: Order, rest: Deadline): Promise<Placed | undefined> {
+    const seeking = this.place({ ...order, check: () => Promise.reject(UNSAVED) }, rest);
+    return seeking.catch((err) => (err === UNSAVED ? undefined : Promise.reject(err)));
   }
 
   /** Returns the list, unless there is none, or a seed has come back whose trades it lacks. */
@@ -213,6 +225,7 @@ export class Orders {
     let draft: Draft;
     try {
       draft = this.#draft(order, footing);
+      await order.check?.(draft.to);
     } catch (refusal) {
       // An earlier call may not have been refused, and a later roster may not refuse this one.
       const receipt = await this.saver.seek(this.idOf(order.key), rest);

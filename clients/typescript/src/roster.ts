@@ -22,7 +22,7 @@ import { type Bytes, ensure, equal, H, hex, join, list, text, u64, unhex, utf8 }
 
 // How many of a roster's last cards may be searched one by one.
 const MAX_UNINDEXED = 64;
-const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
+export const PLAIN_NAME = /^[a-z0-9][a-z0-9._-]{0,63}$/;
 
 function rule(holds: unknown, name: string, reason: string): asserts holds {
   ensure(holds, "bad_config", `roster: ${name}: ${reason}`);
@@ -147,6 +147,11 @@ export class Roster {
     const { cards } = this.#file;
     for (let i = among - 1; i >= this.#index.sign.size; i--) if (cards[i][field] === value) return cards[i];
     return cards[this.#index[field].get(value) ?? -1];
+  }
+
+  /** The ID of its ledger. */
+  get ledger(): Bytes {
+    return unhex(this.#file.ledger);
   }
 
   /** The text of its file. */

@@ -2,13 +2,24 @@
 
 import { existsSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { FinalError, type Member, PendingError, SealedError, verifyReceipt } from "../src/index.js";
+import { FinalError, judge, type Member, parseOffer, PendingError, SealedError, verifyReceipt } from "../src/index.js";
 import { openProfile } from "../src/node.js";
 
 const members = new Map<string, Member>();
 let lastRead: Awaited<ReturnType<Member["read"]>>;
 const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
 const decode = (text: string) => Buffer.from(text, "base64");
+
+/** Takes terms as Go writes them, where the year 1 stands for no expiry. */
+const termsOf = (t: any) => ({
+  ...t,
+  price: t.price_millionths_per_kwh,
+  amountWh: t.amount_wh,
+  start: new Date(t.start),
+  end: new Date(t.end),
+  expires: t.expires.startsWith("0001") ? undefined : new Date(t.expires),
+  extensions: t.extensions && decode(t.extensions),
+});
 
 async function perform({ profile, patienceMs, noRoster, verb, key, to, body, draft, id, receipt, ...options }: any): Promise<object> {
   const member =
@@ -28,6 +39,16 @@ async function perform({ profile, patienceMs, noRoster, verb, key, to, body, dra
       return { receipt: placed, repeated: placed.repeated };
     case "withdraw":
       return { receipt: await member.withdraw(key, options) };
+    case "propose":
+      return { offer: await member.propose({ key, ...termsOf(options.terms) }, options) };
+    case "proposeCancel":
+      return { offer: await member.proposeCancel(parseOffer(JSON.stringify(options.offer)).terms, options) };
+    case "accept":
+      const accepted = await member.accept(JSON.stringify(options.offer), { ...options, key });
+      return { receipt: accepted, repeated: accepted.repeated };
+    case "judge":
+      const judged = await member.read(id, options);
+      return { verdict: judge(judged, await member.rosterFor(judged, options)) };
     case "burst":
       return { receipt: (await Promise.all([...Array(8)].map(() => member.submit(to, decode(body), options))))[0] };
     case "save":
