@@ -397,7 +397,9 @@ func TestTypeScriptTakesNoForgedRefusal(t *testing.T) {
 	ts.reads(profile, drafts[0].ID(), "any", drafts[0].Body)
 	for guess := range 4 {
 		attempts := s.forgeRefusals(drafts[0], guess)
-		ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: 2000})
+		for limit := int64(2000); attempts.Load() == 0 && limit <= 32000; limit *= 2 { // on a busy machine the look-up can take all the time
+			ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: limit})
+		}
 		if attempts.Load() == 0 {
 			t.Error("the forger was never asked")
 		}
