@@ -8,9 +8,11 @@ The runs are `deals` at 500 a second for 24 s, with 64 dealers and 600 real clie
 | Microseconds of the clients' CPU for a deal | Before | After | The dealers' CPU in the same runs, which shows the noise |
 |---|---|---|---|
 | With IFMA | 5,957, 6,468, 6,342 | 4,419, 4,875, 4,916 | 11,128, 13,315, 13,139 before, and 13,316, 13,515, 15,263 after |
-| Without | 10,757, 9,834 | 8,593 | 18,001 and 17,702 before, and 28,451 after, in a run that was starved |
+| Without | 10,757, 9,834 | 8,593, 6,518 | 18,001 and 17,702 before, and 28,451 and 19,963 after. The first run after was starved |
 
-That includes the workload's reads and the lab's own settlement. **The target's rate was not run,** since the machine was never free.
+That includes the workload's reads and the lab's own settlement. **The target's rate was not run,** since the machine was never free. Every one of these runs missed its p99.
+
+A bare trade had cost a member a fifth more than at d4cfc1f8. In two pairs of `peak` at 300 a second, both badly starved, d4cfc1f8 took 3,866 and 3,789 µs, and the new build 3,833 and 3,787.
 
 ## Where the time goes
 
