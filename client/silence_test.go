@@ -39,6 +39,12 @@ func (g *pingedGateway) set(pong, answer time.Duration) {
 	g.pong, g.answer = pong, answer
 }
 
+func (g *pingedGateway) tried() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.attempts
+}
+
 func (g *pingedGateway) submit() (time.Duration, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -83,18 +89,18 @@ func TestAQuietMemberLeavesASilentGatewayAtOnceAndComesBack(t *testing.T) {
 		gateways[0].set(time.Hour, time.Hour)
 		m.ledger.budget.credit(-budgetReserve, time.Now()) // as after a slow spell of the whole ledger
 		waits := tradeEvery(t, m, 10*time.Second, 30)
-		if waits[0] != escapeAfter+usual || slices.Max(waits) > waits[0] || gateways[0].attempts > 10 {
-			t.Errorf("the silent gateway got %d of the trades, which took %v", gateways[0].attempts, waits)
+		if waits[0] != escapeAfter+usual || slices.Max(waits) > waits[0] || gateways[0].tried() > 10 {
+			t.Errorf("the silent gateway got %d of the trades, which took %v", gateways[0].tried(), waits)
 		}
-		if unused := slices.DeleteFunc(slices.Clone(gateways), func(g *pingedGateway) bool { return g.attempts > 0 }); len(unused) != 2 {
+		if unused := slices.DeleteFunc(slices.Clone(gateways), func(g *pingedGateway) bool { return g.tried() > 0 }); len(unused) != 2 {
 			t.Errorf("the member has used %d further gateways, and needs one", 3-len(unused))
 		}
 
 		gateways[0].set(roundTrip, usual)
 		tradeEvery(t, m, 10*time.Second, 5)
-		before := gateways[0].attempts
+		before := gateways[0].tried()
 		tradeEvery(t, m, 10*time.Second, 10)
-		if got := gateways[0].attempts - before; got != 10 {
+		if got := gateways[0].tried() - before; got != 10 {
 			t.Errorf("a minute after its return, the member's own gateway got %d of 10 trades", got)
 		}
 	})
@@ -123,8 +129,8 @@ func TestAHedgeGoesToAnotherSite(t *testing.T) {
 			}
 			gateways[0].set(roundTrip, time.Hour)
 			tradeEvery(t, m, time.Second, 1)
-			if gateways[3].attempts != 1 || gateways[1].attempts+gateways[2].attempts > 0 {
-				t.Fatalf("the hedge went to the other site %d times", gateways[3].attempts)
+			if gateways[3].tried() != 1 || gateways[1].tried()+gateways[2].tried() > 0 {
+				t.Fatalf("the hedge went to the other site %d times", gateways[3].tried())
 			}
 		}
 	})
@@ -140,8 +146,8 @@ func TestAMemberLeavesAGatewayThatIsStarved(t *testing.T) {
 		gateways[0].set(600*time.Millisecond, 2*time.Second)
 		m.ledger.usual[saving].estimate.Store(int64(time.Second))
 		tradeEvery(t, m, 2*time.Second, 8)
-		if gateways[0].attempts != 1 {
-			t.Errorf("the starved gateway got %d of 8 trades", gateways[0].attempts)
+		if gateways[0].tried() != 1 {
+			t.Errorf("the starved gateway got %d of 8 trades", gateways[0].tried())
 		}
 	})
 }
@@ -175,7 +181,7 @@ func TestEscapesComeFromABudget(t *testing.T) {
 			}
 			tradeEvery(t, m, time.Second/2, 100)
 			for _, g := range gateways {
-				sum += g.attempts
+				sum += g.tried()
 			}
 		})
 		return sum

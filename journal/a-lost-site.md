@@ -66,17 +66,19 @@ In simulated time, the worst p99 of 10 s went from 2.8 s, at 16 seats, to 1.03 s
 At 64 seats the median is 250 ms before the cut and 330 ms during it, since spares and dead seats' turns each add a delay. In the first 3 s it is 430 to 670 ms, while links to the dead are still taken to be up. The return cost nothing there, but work takes no time in the simulator.
 
 The real runs had 16 dealers, 32 nodes, 8 gateways and 4,000 real clients, at 600 deals a second. They had 20 cores of a machine whose load average was 100 to 200, and files in memory. Each is **one run**, so small differences mean nothing.
-The first three cut the site off for 20 s. The last is the whole workload. Figures are p99s of single seconds, but for the last column.
+The first three cut the site off for 20 s. The last two are the whole workload. Figures are p99s of single seconds, but for the last column.
 
 | Build | The worst second of the cut's first five | The later seconds | The return | The load was then late by | The worst 10 s |
 |---|---|---|---|---|---|
 | Before | 4.1 s | 1.2 to 3.7 s | 3.8 s | 2.2 s | 3.1 s |
 | Escapes, first form | 2.5 s | 0.75 to 2.9 s | 2.4 s | 1.4 s | 2.5 s |
 | With the four cures | 1.3 s | 0.8 to 1.2 s | 2.5 s | 1.8 s | 2.4 s |
-| With early pings to the office | 1.7 s | 0.85 to 1.25 s | 2.2 s | 0.7 s | **1.9 s** |
+| With early pings to the office | 1.7 s | 0.85 to 1.25 s | 2.2 s | 0.7 s | 1.9 s |
+| With hedges to another site, and other work that made clients cheaper | 1.5 s | 0.65 to 1.1 s | 1.6 s | Under 0.1 s | **1.2 s** |
 
-In the last run no call to save took over 1.6 s. The rest of its slowest waits was the load's own lateness, and the seconds with no fault had p99s of up to 2.4 s.
-**The run that the limit is for, with 64 dealers on 128 nodes, was not measured.** On those 20 cores it saved under half of its load before any fault.
+In the fourth run no call to save took over 1.6 s. The rest of its slowest waits was the load's own lateness, and the seconds with no fault had p99s of up to 2.4 s.
+**The run that the limit is for, with 64 dealers on 128 nodes, was not measured.** On those 20 cores it was overloaded before any fault, in three tries.
+In the last it saved about 380 deals a second during the cut, and **only 70 to 125 for the 15 s after the return**, while 32 nodes and an office caught up on the same cores. Whether catching up hurts saving on separate machines is open.
 
 ## Wrong guesses
 
