@@ -45,6 +45,11 @@ and goes to 400 only for a queue of 1.5 s. A gateway's own busy machine no longe
 Against 400 ms, that should take 100 ms off the wait for the beat, up to 100 off the wait for a block, and half off each burst. It should cost the dealers about 0.5 ms more for each deal. On quiet hosts it adds 50 ms to the median, and halves the batches.
 **All of that is arithmetic.** Twenty gateways were not simulated.
 
+## After a burst
+
+[At a handover](a-handover-at-the-crest.md) a burst of 2 s took the beat to 400 ms, and 32 blocks then passed before it was short again, which is 9.6 s. Four blocks in a row now halve it, if each was prompt enough for the shorter beat. That takes 2.4 s in the model, and was not run on real processes.
+Judging those four by the ordinary limit failed `TestTheBeatStretchesOnlyForAStandingQueue`: a queue that just doubles the beat then halved it again at once.
+
 ## What is left
 
 - Spares are fetched for nine batches in ten, because some seat always signs late. That is a third trip, and it waits for the slowest of several relays.

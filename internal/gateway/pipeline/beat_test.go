@@ -212,3 +212,22 @@ func TestOtherGatewaysBatchesCountTowardACrowd(t *testing.T) {
 		t.Errorf("the beat is %v", s.p.Beat())
 	}
 }
+
+func TestTheBeatIsShortAgainSoonAfterABurst(t *testing.T) {
+	const prompt = 50 * time.Millisecond
+	for _, machineBusy := range []bool{false, true} {
+		b := beat{period: batch.ShortestBeat, machineBusy: machineBusy}
+		b.observe(prompt)
+		for b.period < batch.LongestBeat {
+			b.observe(2 * time.Second)
+		}
+		var took time.Duration
+		for b.period > batch.ShortestBeat {
+			took += b.period
+			b.observe(prompt)
+		}
+		if took > 2500*time.Millisecond {
+			t.Errorf("where busy is %t, it took %v", machineBusy, took)
+		}
+	}
+}

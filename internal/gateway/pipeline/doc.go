@@ -20,7 +20,7 @@
 //
 // The beat is 100, 200 or 400 ms. A gateway times each beat until its block, and subtracts the least such time of
 // the epoch, which leaves the time spent in work and queues. The beat doubles when even the least of the last six
-// is over one and a half beats, and halves when the median of the last sixteen is under one and a quarter. Up to a
+// is over one and a half beats, and halves when the median of the last sixteen is under one and a quarter, or all of the last four are under half of what would double it. Up to a
 // beat is no queue: it is what a busy gateway takes to send a beat's trades, and a longer beat would only add to
 // it. While the gateway's own machine is over two thirds busy, the limits are a half and a quarter of a beat.
 // Otherwise the beat is never so long that its trades overflow a batch. It also doubles at once while new calls
