@@ -47,6 +47,19 @@ func Judge(saved *client.Trade, roster *client.Roster) (Verdict, error) {
 	return v, err
 }
 
+// Accepts returns the deal that a body would accept if it were saved, or nil terms if it can accept none.
+// It checks neither the signature nor the parties, which is for [Judge] to do once the trade is saved.
+func Accepts(l *client.Ledger, data []byte) (ID, *Terms) {
+	if !claimsDeal(data) {
+		return ID{}, nil
+	}
+	b, terms, err := decodeBody(data)
+	if err != nil || b.Kind != KindDeal {
+		return ID{}, nil
+	}
+	return newID(l.ID(), terms.Expires, b.Terms), terms
+}
+
 // A claim is the signature that a verdict rests on.
 type claim struct {
 	key       client.PublicKey

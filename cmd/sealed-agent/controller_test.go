@@ -83,6 +83,9 @@ func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
 	taker.setLimits("max_wh_per_quarter = 9999")
 	accepted := decode[agent.Receipt](t, taker.call(200, "POST /v1/deals?wait=300", "first", first))
 	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=300", "second", second)
+	acceptance, err := new(decode[deal.Offer](t, second)).Body()
+	must(t, err)
+	taker.passes("max_wh_per_quarter", "POST /v1/trades?to=m0&wait=300", "as a plain trade", string(acceptance))
 	for _, p := range []*process{maker, taker} {
 		p.setLimits("max_wh_per_quarter = 1")
 		if fate := p.fate(first); fate.State != office.OfferAccepted || fate.Trade.ID != accepted.ID || fate.Trade.Deal.AmountWh != 6000 {
@@ -193,4 +196,18 @@ func TestHealthAndMetricsShowAnOutage(t *testing.T) {
 	if metrics := p.call(200, "GET /metrics", "", ""); value("queued") != 1 || !strings.Contains(metrics, `{operation="offer",code="over_limit"} 1`) {
 		t.Errorf("the metrics are:\n%s", metrics)
 	}
+}
+
+// If the outbox were left to refuse it for its key, the acceptance would be queued whenever the other request had just failed.
+func TestAnotherRequestUnderItsKeyTakesNoAcceptancePastTheLimits(t *testing.T) {
+	t.Parallel()
+	c := layOut(t, devnet.Options{Dealers: 4})
+	maker, taker, key := start(t, c.ProfileDir("m0")), start(t, c.ProfileDir("m1")), client.NewKey()
+	offer := maker.call(200, "POST /v1/offers", client.NewKey(), termsOf(6000, "m1", ""))
+	queued := client.NewKey()
+	taker.call(202, "POST /v1/deals?wait=0", queued, maker.call(200, "POST /v1/offers", client.NewKey(), termsOf(2, "m1", "")))
+	taker.call(202, "POST /v1/trades?to=nobody&wait=0", key, "x")
+	taker.setLimits("max_wh_per_quarter = 5999")
+	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=0", key, offer)
+	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=0", queued, offer)
 }

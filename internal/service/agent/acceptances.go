@@ -54,9 +54,23 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	return out, err
 }
 
+// placePlainAcceptance holds a trade whose body accepts a deal to the limits, since it binds the member whichever operation saves it.
+// The member's side goes by its own name, because the request may name any counterparty.
+func (a *Agent) placePlainAcceptance(ctx context.Context, id deal.ID, terms *deal.Terms, r client.Request, until time.Time) (*outcome, error) {
+	name, err := a.member.Name(ctx)
+	if err != nil {
+		return nil, err
+	}
+	offer := &deal.Offer{Kind: deal.KindDeal, Deal: id, Terms: *terms, Maker: terms.Seller}
+	if name == terms.Seller {
+		offer.Maker = terms.Buyer
+	}
+	return a.placeWithinLimits(ctx, offer, r, until)
+}
+
 // placeWithinLimits refuses no acceptance that is queued or saved already, as one from before a restore or from the command may be.
 func (a *Agent) placeWithinLimits(ctx context.Context, offer *deal.Offer, r client.Request, until time.Time) (*outcome, error) {
-	if refusal := a.commit(ctx, offer, false); refusal != nil && !a.waits(ctx, r.Reference) {
+	if refusal := a.commit(ctx, offer, false); refusal != nil && !a.acceptanceWaits(ctx, r) {
 		return a.lookUpOr(ctx, r, min(max(time.Until(until), leastLookup), callTimeout), refusal)
 	}
 	return a.place(ctx, r, until)
@@ -121,9 +135,20 @@ func (a *Agent) checkEarlierUse(ctx context.Context, r client.Request, key strin
 	return err
 }
 
+// acceptanceWaits reports whether this very acceptance is queued. Another request under its key may fail, and so make way for it.
+func (a *Agent) acceptanceWaits(ctx context.Context, r client.Request) bool {
+	entry, waits := a.waiting(ctx, r.Reference)
+	return waits && entry.Offer != nil && r.Offer != nil && entry.Offer.Reference == r.Offer.Reference
+}
+
 func (a *Agent) waits(ctx context.Context, key string) bool {
+	_, waits := a.waiting(ctx, key)
+	return waits
+}
+
+func (a *Agent) waiting(ctx context.Context, key string) (client.Queued, bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	entry, found, _ := a.outbox.Find(ctx, key) // the ledger is asked next
-	return found && entry.Failure == nil
+	return entry, found && entry.Failure == nil
 }

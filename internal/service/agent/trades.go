@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 )
 
 // Receipt describes the JSON of a client.Receipt.
@@ -71,6 +72,9 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
 	r := client.Request{Reference: in.Key, To: in.To, Body: in.RawBody}
 	if compression.MatchString(in.Encoding) {
 		return a.lookUpOr(ctx, r, leastLookup, client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", in.Encoding))
+	}
+	if id, terms := deal.Accepts(a.member.Ledger(), in.RawBody); terms != nil {
+		return a.placePlainAcceptance(ctx, id, terms, r, in.until())
 	}
 	return a.place(ctx, r, in.until())
 }
