@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -94,22 +93,20 @@ func (c *dealVoid) voidAll(ctx context.Context, member *client.Member, o *office
 	return nil
 }
 
-// standing returns the trades after c.After that accepted a deal of the member's which is still billed.
+// standing returns the trades after c.After that accepted a deal of the member's which has not ended. Corrections leave out one that has.
 func (c *dealVoid) standing(ctx context.Context, o *office.Client) (trades []client.ID, _ *office.Summary, _ error) {
 	p := office.Ever()
 	p.Member, p.AsOf = c.Member, c.After
-	billedWh := make(map[client.ID]int64)
 	summary, err := o.Review(ctx, p, func(k *office.Correction) error {
 		if k.Kind == deal.KindDeal {
 			trades = append(trades, k.Trade)
 		}
-		billedWh[k.Trade] = k.AfterWh
 		return nil
 	})
 	if summary != nil && errors.Is(err, client.ErrWrittenOff) {
 		err = nil // the office bills no trade that it lacks
 	}
-	return slices.DeleteFunc(trades, func(id client.ID) bool { return billedWh[id] == 0 }), summary, err
+	return trades, summary, err
 }
 
 // voidListed holds the office's word against the ledger first, since a void cannot be undone.

@@ -115,13 +115,14 @@ type step struct {
 
 // stepAt returns the step of a trade about a sale, and whether it changes what is owed.
 // If the sale is the same at both ends, as when it is accepted and cancelled on the way, none of its trades does.
+// One that has come to stand is not the same, even if it was then adjusted to nothing, since a later adjustment can raise it.
 func stepAt(position int64, kind energy.Kind, sold *sale, changes []change, from, to closing) (_ step, changesIt bool) {
 	upTo := func(last int64) int64 {
 		return standingOf(sold, changes, func(p int64) bool { return p <= last && to.has(p) || p > last && from.has(p) }).owed()
 	}
 	first, second := standingOf(sold, changes, from.has), standingOf(sold, changes, to.has)
 	s := step{position: position, kind: kind, sold: sold, before: first.owed(), after: second.owed(), accepted: cmp.Or(first.accepted, second.accepted)}
-	if s.before != s.after && len(changes) > 0 {
+	if differs := s.before != s.after || second.stands() && !first.stands(); differs && len(changes) > 0 {
 		s.before, s.after = upTo(position-1), upTo(position)
 	}
 	if !to.has(position) {
