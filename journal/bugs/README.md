@@ -700,3 +700,6 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1021](1021-one-stuck-read-held-settlement-for-seconds.md) | One stuck read held settlement up for seconds, and other gateways served it as one of the crowd | fixed |
 | [1080](1080-the-load-panics-at-a-setback-while-warming.md) | The lab's load panics at a setback while its clients warm | fixed |
 | [1160](1160-an-offer-that-no-reader-would-bill.md) | An offer could be accepted with no error, and then be refused by every reader | fixed |
+| [1180](1180-a-plain-trade-passed-the-agents-limits.md) | An acceptance that was sent as a plain trade passed the agent's limits | fixed |
+| [1181](1181-the-bulk-void-skipped-a-deal-of-nothing.md) | Voiding a member's deals skipped those that had been adjusted to nothing | fixed |
+| [1182](1182-a-lost-row-made-an-accepted-offer-lapse.md) | With one row lost, the office said that an accepted offer had lapsed | fixed |

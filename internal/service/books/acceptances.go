@@ -26,8 +26,11 @@ func (s *server) acceptances(ctx context.Context, caller client.Card, r *officea
 func (b *Books) Acceptances(ctx context.Context, member string, deals []deal.ID, through uint64) (found []office.Acceptance, _ error) {
 	err := b.read(ctx, func(v *view) error {
 		for _, id := range deals {
-			var sold sale
-			if _, err := v.rows(&sold, `deal = $1`, []any{id[:]}, func() {}); err != nil {
+			sold, err := v.findDeal(id[:])
+			if err == nil && sold.position == 0 {
+				err = b.expiries.proveAbsent(v, id)
+			}
+			if err != nil {
 				return err
 			}
 			if sold.seller != member && sold.buyer != member || uint64(sold.position) > through {

@@ -107,6 +107,7 @@ type Books struct {
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
 	endings      knownEndings
+	expiries     knownExpiries
 	members      recentMembers
 	rereads      bool // the migration has left trades to be read from the ledger again
 
@@ -125,6 +126,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
 	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
+	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
 	if err := b.connect(database); err != nil {
 		return nil, code.BadConfig.Errorf("database: %v", err)

@@ -123,6 +123,14 @@ func (b *Books) MakeVersion2() error {
 		if _, err := e.rows(&c, `true`, nil, func() { e.count(&c, -1) }); err != nil {
 			return err
 		}
+		var sold sale
+		_, err := e.rows(&sold, `true`, nil, func() {
+			l := byExpiry(sold.deal)
+			e.changes[l] = plus(e.changes[l], -checksumOf(sold.fields()...))
+		})
+		if err != nil {
+			return err
+		}
 		trades, err := e.tradesBetween(0, uint64(e.head.position))
 		if err != nil {
 			return err

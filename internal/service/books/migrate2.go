@@ -29,7 +29,7 @@ func (v *view) migrateFrom2() (rereads bool, _ error) {
 		return false, err
 	}
 	e := newEdit(v)
-	for _, step := range []func() error{e.deriveChanges, e.deriveReturns, e.dropMemberIndexes} {
+	for _, step := range []func() error{e.deriveChanges, e.deriveExpiries, e.deriveReturns, e.dropMemberIndexes} {
 		if err := step(); err != nil {
 			return false, err
 		}
@@ -107,6 +107,15 @@ func (e *edit) deriveChanges() error {
 		}
 	}
 	return e.insert(changes)
+}
+
+// deriveExpiries enters each deal in its list by expiry.
+func (e *edit) deriveExpiries() error {
+	var sold sale
+	return e.checked(&sold, func() {
+		l := byExpiry(sold.deal)
+		e.changes[l] = plus(e.changes[l], checksumOf(sold.fields()...))
+	})
 }
 
 // deriveReturns moves the records of returns out of sums. They and their list added up to nothing there.

@@ -149,6 +149,9 @@ func (s *sale) fields() []any {
 func (s *sale) enter(checksum int64, add func(list, int64)) {
 	add(byDelivery(s, s.delivery), checksum)
 	add(byPosition(s, s.position), checksum)
+	if !s.oneSided {
+		add(byExpiry(s.deal), checksum)
+	}
 }
 
 // A void is a row of voids.
