@@ -32,6 +32,16 @@ The price is paid by the SQL views, which scan the stretch that is being filled.
 Going further takes a second session, and so gives up the one transaction, or takes one of the two indexes that each keep a repeat out. Neither was tried.
 In SQLite a tenth is still the journal for single statements, and a fifth is binding values.
 
+## From verdict to push
+
+`BenchmarkFollow` also checks each signature, reads each commit back for the watchers, and keeps the lists and the totals. It rebuilds no trade, and stores no proof.
+
+| | SQLite | PostgreSQL |
+|---|---|---|
+| Deals a second on 20 shared cores, over 1.3 million | 49,100 | 55,400 |
+| On three cores, beside another test, over 400,000 | 27,800 | 28,600 |
+| There at 20,000 a second, a deal's wait until it can be pushed: p50 and p99 | 78 and 630 ms | 132 and 772 ms |
+
 ## The stream
 
 The grid's profile had the writer at 58% of one thread, and the machine a third idle. So the commit was near its limit, but was not what bound. 63% of the office's CPU was rebuilding trades, which is parallel.

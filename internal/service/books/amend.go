@@ -7,15 +7,14 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
-// voidsBetween returns entries among which are all voids after one position, and up to another. One member is the author of them all.
+// voidsBetween returns the entries of all voids after one position, and up to another.
 func (b *Books) voidsBetween(v *view, after, through uint64) ([]*watchers.Entry, error) {
 	var positions []int64
 	for first, last := range stretches(after, through, stretchBits) {
-		own, err := v.ownPositions(deal.Office, first, last)
+		own, err := v.ownPositions(allVoids, first, last)
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ const (
 // knownChanges keeps the changes of the deliveries that one answer has read. Only a whole list proves that a deal has none.
 type knownChanges struct {
 	closings []closing
+	own      map[string][]change // unless nil, all that the answer needs: see ownChanges
 	near     map[delivery]map[string][]change
 	count    int
 }
@@ -26,6 +27,9 @@ func newKnownChanges(closings ...closing) *knownChanges {
 func (k *knownChanges) of(v *view, sold *sale) ([]change, error) {
 	if sold.oneSided {
 		return nil, nil
+	}
+	if k.own != nil {
+		return k.own[string(sold.deal)], nil
 	}
 	near := delivery{sold.class, sold.start &^ (changesTogether - 1)}
 	ofDeal, known := k.near[near]

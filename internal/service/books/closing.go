@@ -87,6 +87,7 @@ func decisive(changes []change, closings ...closing) []change {
 		return changes
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.position, b.position) })
+	changes = slices.CompactFunc(changes, func(a, b change) bool { return a.position == b.position })
 	type first struct {
 		kind    string
 		closing int

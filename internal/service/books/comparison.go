@@ -17,7 +17,8 @@ type comparison struct {
 	books    *Books
 	from, to closing
 	period   span
-	member   string // the only one whose sales matter, if any
+	member   string              // the only one whose sales matter, if any
+	own      map[string][]change // unless nil, the member's changes in both closings
 
 	// clearOfSales and clearOfChanges are the runs, numbered from 1, that are known to have no such row in the period.
 	clearOfSales, clearOfChanges officeapi.Set
@@ -37,6 +38,7 @@ func runOf(position int64) uint64 { return uint64(position)>>runBits + 1 }
 // No connection is held while each runs.
 func (c *comparison) walk(ctx context.Context, within func(*view, []step) error, each func([]step) error) error {
 	c.differing, c.changes = differences(c.from, c.to), newKnownChanges(c.from, c.to)
+	c.changes.own = c.own
 	bits := runBits
 	if c.member != "" {
 		bits = stretchBits
@@ -166,6 +168,16 @@ func (c *comparison) changesBetween(v *view, first, last int64) (changes []chang
 		if c.saw != nil {
 			c.saw(&later, reach)
 		}
+	}
+	if c.own != nil {
+		for _, ofDeal := range c.own {
+			for _, later = range ofDeal {
+				if later.position >= first && later.position <= last {
+					keep()
+				}
+			}
+		}
+		return changes, nil
 	}
 	for first, last := range stretches(uint64(first-1), uint64(last), runBits) {
 		if c.clearOfChanges.Has(runOf(first)) && c.unmatched == nil {

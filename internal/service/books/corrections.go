@@ -20,6 +20,7 @@ type bill struct {
 	member            string  // the only one that it is for, if any
 	closed, corrected closing // at which the period was closed, and to which its corrections lead
 	index             *index
+	own               map[string][]change // the member's, if it is for one: see ownChanges
 	summary           office.Summary
 }
 
@@ -36,6 +37,12 @@ func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do 
 	err := b.returns.steady(func() error {
 		if err := b.read(ctx, func(v *view) error { return r.open(v, p, cmp.Or(p.Through, through)) }); err != nil {
 			return err
+		}
+		if r.member != "" {
+			var err error
+			if r.own, err = b.ownChanges(ctx, r.member, r.closed, r.corrected); err != nil {
+				return err
+			}
 		}
 		return do(r)
 	})
@@ -73,7 +80,7 @@ func (r *bill) open(v *view, p office.Period, through uint64) error {
 
 // compare returns the comparison of two closings, for the bill's period and member.
 func (r *bill) compare(from, to closing, known *index) *comparison {
-	c := &comparison{books: r.books, from: from, to: to, period: r.period, member: r.member}
+	c := &comparison{books: r.books, from: from, to: to, period: r.period, member: r.member, own: r.own}
 	c.clearOfSales, c.clearOfChanges = known.clearOf(r.period)
 	return c
 }

@@ -119,7 +119,7 @@ func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, wri
 		if err != nil {
 			return err
 		}
-		doubtfulVoids, err := v.ownWithin(deal.Office, writtenOff, span.After+1)
+		doubtfulVoids, err := v.ownWithin(allVoids, writtenOff, span.After+1)
 		if err != nil {
 			return err
 		}

@@ -196,10 +196,12 @@ func (v *view) findDeal(id []byte) (found sale, _ error) {
 	return found, err
 }
 
+// ownTogether is how many of a member's trades are read at once.
+const ownTogether = 1024
+
 // ownSales gives each the sales that some of a member's trades added.
 func (v *view) ownSales(own []int64, each func(*sale)) error {
-	const together = 1024
-	for positions := range slices.Chunk(own, together) {
+	for positions := range slices.Chunk(own, ownTogether) {
 		trades, err := v.tradesAt(positions...)
 		if err != nil {
 			return err

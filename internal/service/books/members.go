@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tidewater.example/sealed/deal"
 )
 
 // A stretch is the members' lists for the positions that agree from stretchBits up.
@@ -41,9 +43,16 @@ func positionsBetween(own []uint32, first, last int64) (positions []int64) {
 	return positions
 }
 
+// allVoids is the name of the list of every void, which no member can have. Each watcher that catches up reads it.
+const allVoids = "#voids"
+
 // members returns the names in whose lists a trade is.
 func (t *trade) members() []string {
-	return slices.DeleteFunc([]string{string(t.author), string(t.counterparty)}, func(name string) bool { return name == "" })
+	names := []string{string(t.author), string(t.counterparty), ""}
+	if t.kind == string(deal.KindVoid) {
+		names[2] = allVoids
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 func (s *stretch) add(t *trade) {

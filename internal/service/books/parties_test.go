@@ -156,3 +156,35 @@ func TestTheViewOfAPartysDealsAgreesWithTheRules(t *testing.T) {
 		}
 	})
 }
+
+func TestAMembersAnswersReadNoOtherMembersChangesButThoseThatTookEffectAlone(t *testing.T) {
+	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
+		m := markettest.New(t, names...)
+		adjusted, voided, others := markettest.Terms("ann", "bob", 1000), markettest.Terms("ann", "bob", 20), markettest.Terms("cho", "007", 5)
+		trades := []*client.Trade{
+			m.Deal(adjusted), m.Deal(voided), m.Deal(others),
+			m.Adjust(others, "cho", 1, 1), m.Adjust(others, "007", 1, 1), m.Adjust(adjusted, "ann", 1, 600), m.Adjust(adjusted, "bob", 1, 600),
+		}
+		m.Remove("ann")
+		b := open(t, newDatabase(t), m, markettest.Number(1, append(trades, m.Void(voided, "bob"))...)...)
+		must(t, b.Exec("UPDATE changes SET amount_wh = 3 WHERE position = 4"))
+		p := days(time.June, 1, 1, 0)
+		p.Member = "ann"
+		if lines, _ := statement(t, b, p); lines[0].SoldWh != office.SumOf(600) {
+			t.Errorf("the statement has %v", lines)
+		}
+		p.AsOf = 3
+		if changes := corrections(t, b, p); len(changes) != 2 || changes[0].Wh != -400 || changes[1].Wh != -20 {
+			t.Errorf("the corrections are %+v", changes)
+		}
+		must(t, b.Exec("CREATE TABLE good AS SELECT * FROM changes"))
+		for _, position := range []int{6, 7, 8} {
+			must(t, b.Exec(fmt.Sprint("DELETE FROM changes WHERE position IN (4, ", position, ")")))
+			if _, err := b.Corrections(t.Context(), p, b.Position(), func(*office.Correction) error { return nil }); !errors.Is(err, books.ErrUnsound) {
+				t.Errorf("without the row of trade %d, the corrections end with %v", position, err)
+			}
+			b.ForgetFault()
+			must(t, b.Exec("DELETE FROM changes; INSERT INTO changes SELECT * FROM good"))
+		}
+	})
+}

@@ -190,6 +190,9 @@ func (c *change) fields() []any {
 func (c *change) enter(checksum int64, add func(list, int64)) {
 	add(byDelivery(c, c.delivery), checksum)
 	add(byPosition(c, c.position), checksum)
+	if c.toOneParty() {
+		add(aloneList, checksum)
+	}
 }
 
 // An ending is a row of endings.

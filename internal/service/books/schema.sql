@@ -94,6 +94,7 @@ CREATE TABLE changes (
     checksum  {int}   NOT NULL
 );
 CREATE INDEX changes_by_delivery ON changes (class_s, start_s, deal);
+CREATE INDEX changes_alone ON changes (position) WHERE alone = 1 AND sent_to IS NOT NULL;
 
 CREATE TABLE parties (
     stretch  {int}  NOT NULL,
@@ -148,7 +149,7 @@ CREATE VIEW party_trades AS
 SELECT p.member, CASE WHEN t.author = p.member THEN t.counterparty ELSE t.author END AS other,
     s.stretch, t.position, t.id AS trade, t.time_ms, t.kind, t.deal
 FROM stretches s CROSS JOIN parties p CROSS JOIN {each offset} o CROSS JOIN trades t
-WHERE p.stretch = s.stretch AND t.position = (p.stretch << 20) + CAST(o.value AS {int})
+WHERE p.stretch = s.stretch AND p.member <> '#voids' AND t.position = (p.stretch << 20) + CAST(o.value AS {int})
 UNION ALL
 SELECT author, counterparty, position >> 20, position, id, time_ms, kind, deal FROM trades
 WHERE position BETWEEN (SELECT count(*) << 20 FROM stretches) AND (SELECT position FROM office) AND author IS NOT NULL

@@ -130,6 +130,7 @@ func (t *tally) postScan(ctx context.Context, s sheet, selected scan) error {
 // scanOwn gives each the member's sales that stand and overlap a window. It goes by the member's own trades, so that its cost follows those.
 func (t *tally) scanOwn(ctx context.Context, w span, each func(*sale, standing)) error {
 	known := newKnownChanges(t.closed)
+	known.own = t.own
 	for first, last := range stretches(0, t.closed.asOf, stretchBits) {
 		err := t.books.read(ctx, func(v *view) error {
 			own, err := v.ownPositions(t.member, first, last)

@@ -90,7 +90,7 @@ func TestOfficesOfAnyHistoryGiveTheSameAnswersForTheSameClosings(t *testing.T) {
 		for i := range *closingsToTry {
 			p := days(time.October, 30, 0, 3)
 			p.From = p.From.Add(time.Duration(i%2) * time.Hour) // so that it cuts a day
-			p.Member = []string{"", "", "", "bob"}[i%4]
+			p.Member = []string{"", "", "ann", "bob"}[i%4]
 			var then, now *model
 			p.AsOf, p.Without, then = closing(count/4 + random.IntN(count*3/4))
 			p.Through, p.StillWithout, now = closing(int(p.AsOf) + random.IntN(count+1-int(p.AsOf)))
