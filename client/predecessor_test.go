@@ -8,8 +8,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/genesis"
 )
@@ -53,10 +55,30 @@ func TestAKeyThatThePredecessorMayHaveSavedIsRefused(t *testing.T) {
 		order := client.Order{Reference: v.Key, To: "bob", Body: func(_, _ client.Address) ([]byte, error) { return []byte("x"), nil }}
 		_, _, placed := m.Place(t.Context(), order)
 		_, withdrawn := m.Withdraw(t.Context(), v.Key)
-		for _, err := range []error{placed, withdrawn} {
+		_, offered := deal.ProposeOnce(t.Context(), m, v.Key, deal.Terms{Expires: time.Now().Add(time.Hour)})
+		for _, err := range []error{placed, withdrawn, offered} {
 			if !errors.Is(err, client.ErrLostKey) || !client.IsRefusal(err) || !strings.Contains(err.Error(), v.Old) {
 				t.Errorf("%s: %v", v.Key, err)
 			}
 		}
+	}
+
+	// A caller's own nonce stands for a key that has no time and no mark.
+	if _, err := deal.Propose(within(t, time.Second), m, deal.Terms{Nonce: deal.Nonce{1}, Expires: time.Now().Add(time.Hour)}); !errors.Is(err, client.ErrLostKey) {
+		t.Errorf("an offer with its caller's nonce gives %v", err)
+	}
+}
+
+// A later ledger takes a key that is dated after this one's end for a new offer's, so this one must never have taken it.
+func TestNoOfferIsMadeUnderAKeyThatIsDatedAhead(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	maker, _ := g.start(g.install(1))
+	terms := g.offerToAnn(time.Now().Add(48 * time.Hour)).Terms
+	_, err := deal.ProposeOnce(ctx, maker, maker.NewKey(), terms)
+	g.must(err)
+	ahead := time.Now().Add(24 * time.Hour).UTC().Format("at:2006-01-02T15:04:05Z/slot")
+	if _, err := deal.ProposeOnce(ctx, maker, ahead, terms); !errors.Is(err, client.ErrTooEarly) {
+		t.Errorf("with an expiry of its own, it gives %v", err)
 	}
 }

@@ -21,10 +21,21 @@ const DefaultValidity = 15 * time.Minute
 //
 // A zero Nonce is drawn at random, and a zero Expires is DefaultValidity from now by the ledger's time. A caller that
 // sets both gets the same deal from every call. ProposeOnce sets both from a key.
-func Propose(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err error) {
-	if terms.Nonce == (Nonce{}) {
+//
+// A ledger that follows a lost one refuses any other Nonce with client.ErrLostKey, since nothing shows which ledger it was first used on.
+func Propose(ctx context.Context, m *client.Member, terms Terms) (*Offer, error) {
+	switch {
+	case terms.Nonce == Nonce{}:
 		rand.Read(terms.Nonce[:])
+	case m.Ledger().Genesis().Predecessor != nil:
+		return nil, client.ErrLostKey.Errorf("an offer with this nonce may have been accepted on the ledger before this one, and would be a second deal here; " +
+			"make each new offer with ProposeOnce, under a key from Member.NewKey")
 	}
+	return proposeDeal(ctx, m, terms)
+}
+
+// proposeDeal is Propose for terms that have their Nonce.
+func proposeDeal(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err error) {
 	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
 	terms.Expires, err = expiry(ctx, m, terms.Expires)
 	if err != nil {
@@ -56,7 +67,7 @@ func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms)
 		return nil, err
 	}
 	terms.Nonce = nonceOf(m.Ledger().ID(), name, key)
-	offer, err := Propose(ctx, m, terms)
+	offer, err := proposeDeal(ctx, m, terms)
 	if errors.Is(err, ErrExpiredOffer) {
 		err = fmt.Errorf("%w, unless this one was made before and has been accepted, which the inbox shows", err)
 	}
@@ -70,16 +81,17 @@ func nonceOf(ledger digest.Hash, maker, key string) Nonce {
 }
 
 // ExpiryUnder returns the expiry of an offer under a bare key. That is the given one, or else DefaultValidity
-// from the key's time, or else zero. It refuses a key that is dated ahead, whose offer would stay open for longer than its maker thinks.
+// from the key's time, or else zero. It refuses every key that [client.Member.CheckKey] does. The offer of one that is dated
+// ahead would stay open for longer than its maker thinks, and would pass for a new one on a ledger that follows this.
 func ExpiryUnder(m *client.Member, key string, given time.Time) (time.Time, error) {
-	if err := m.CheckKey(key); errors.Is(err, client.ErrLostKey) { // on this ledger the same terms would be a second deal
+	if err := m.CheckKey(key); err != nil {
 		return time.Time{}, err
 	}
 	made, dated, err := client.KeyTime(key)
-	if err != nil || !dated || !given.IsZero() {
+	if !dated || !given.IsZero() {
 		return given.Truncate(time.Second).UTC(), err
 	}
-	return made.Add(DefaultValidity), m.CheckKey(key)
+	return made.Add(DefaultValidity), nil
 }
 
 // ProposeCancel returns the member's offer to cancel one of its deals. A zero expiry is as for Propose.

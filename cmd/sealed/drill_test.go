@@ -144,13 +144,14 @@ func (d *drill) depositBesideLiars() {
 	})
 	honest, err := salvage.LoadDeposit(c.Genesis, d.path("run", "deposit"))
 	check(d.T, err)
+	d.run("sealed deal offer --profile run/members/m3 --to m2 --sell --wh 500 --price 100000 --start %s --valid-for 2h --timeout 5m > queued.offer", d.month.Format(time.RFC3339))
 	check(d.T, c.Down())
 	d.run("rm -f run/deposit run/data/*/deposit-*")
 	for _, liar := range d.liars {
 		d.plantLie(liar, honest.Committee)
 	}
 
-	// While the ledger is down, a member queues two orders. One copy of its profile will never hear that the first was saved.
+	// While the ledger is down, a member queues two orders and an acceptance. One copy of its profile will never hear that they were saved.
 	queued := strings.TrimSpace(d.run("sealed key"))
 	d.run("echo %s > queued.key; echo 'queued twice' > queued", queued)
 	for _, key := range []string{queued, "order-17"} {
@@ -159,6 +160,10 @@ func (d *drill) depositBesideLiars() {
 			return strings.Contains(d.run("sealed outbox list --profile run/members/m2"), key)
 		})
 	}
+	d.await("the acceptance is queued", func() bool {
+		d.fails("", "sealed deal accept --profile run/members/m2 --timeout 1s queued.offer")
+		return strings.Contains(d.run("sealed outbox list --profile run/members/m2"), "sealed/accept/")
+	})
 	d.run("cp -a run/members/m2 run/members/forgetful")
 
 	check(d.T, c.Start(dealers[:c.Genesis.Size().Quorum()]...))
@@ -339,7 +344,7 @@ func (d *drill) checkBodies(salvaged string) {
 			wanted = wanted[1:]
 		}
 	}
-	if lines := strings.Count(salvaged, "\n"); len(wanted) > 0 || lines != 11 {
+	if lines := strings.Count(salvaged, "\n"); len(wanted) > 0 || lines != 12 {
 		d.Fatalf("%d trades are salvaged, and %d files are missing", lines, len(wanted))
 	}
 }
@@ -354,10 +359,10 @@ func (d *drill) succeed() {
 	script += fmt.Sprintf("month=%s start=%s\n", d.month.Format("2006-01"), d.month.Format(time.RFC3339)) + readFile(d.T, "testdata/drill.sh")
 	check(d.T, guide.Run(d.T, script, d.dir, d.TempDir(), 10*time.Minute))
 
-	// 1,000, 2,000 and 4,000 Wh were sold on the old ledger, and 8,000 on the new, at 0.1 for a kWh.
+	// 1,000, 2,000 and 4,000 Wh were sold on the old ledger, and 8,000 on the new, at 0.1 for a kWh. The queued 500 count once.
 	total := d.run(`awk -F, 'FNR > 1 { bought[$1] += $3; sold[$1] += $4; due[$1] += $5 }
 		END { for (m in due) printf "%%s %%d %%d %%.6f\n", m, bought[m], sold[m], due[m] }' old.csv new.csv | sort`)
-	if want := "m0 0 15000 1.500000\nm1 15000 0 -1.500000\n"; total != want {
+	if want := "m0 0 15000 1.500000\nm1 15000 0 -1.500000\nm2 500 0 -0.050000\nm3 0 500 0.050000\n"; total != want {
 		d.Errorf("the month on both ledgers comes to\n%s", total)
 	}
 }

@@ -17,10 +17,11 @@ sealed authority apply $ledger coop/members.json
 cp public/genesis.json coop/roster.json run/
 until sealed status --genesis public/genesis.json 2>&1 | grep 'gateway, ready'; do sleep 1; done
 
-# This copy of a profile has two orders queued, and never heard that the old ledger saved them. Neither is saved again.
+# This copy of a profile has two orders and an acceptance queued, and never heard that the old ledger saved them. None is saved again.
 sealed outbox list --profile run/members/forgetful > waiting
-test $(wc -l < waiting) = 2
+test $(wc -l < waiting) = 3
 refused lost_key sealed outbox flush --profile run/members/forgetful --timeout 5m
+test $(grep -c lost_key said) = 3
 refused lost_key sealed submit --profile run/members/forgetful --to m1 --ref order-17 queued
 
 # The error names the old trade, by which the office finds it.
