@@ -3,6 +3,9 @@ package salvage
 import (
 	"context"
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -33,6 +36,7 @@ func (r *Remains) order(ctx context.Context, g *genesis.Genesis) iter.Seq2[seale
 }
 
 // next returns the block after a chain's tip, or nil at the end. It looks at every copy, so that no folder can hide a fork.
+// A copy that does not follow the chain counts too, since the chain may have left the true order at a block that no honest folder has.
 func (r *Remains) next(ctx context.Context, chain *ledger.Chain) (found *ledger.Block, _ error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -41,17 +45,18 @@ func (r *Remains) next(ctx context.Context, chain *ledger.Chain) (found *ledger.
 		return nil, err
 	}
 	height, last := chain.Tip.Height+1, chain.Tip.End()-1
+	holders := make(map[ledger.Header]string) // one of each version of the block
 	for _, s := range r.at(ctx, height) {
-		for b := range s.blocks(chain) {
-			if found != nil && b.Header == found.Header || chain.Check(b) != nil {
-				continue
+		for b, holder := range s.blocks(chain) {
+			holders[b.Header] = holder
+			if found == nil && chain.Check(b) == nil {
+				found = b
 			}
-			if found != nil {
-				return nil, code.BadBlock.Errorf("quorums sealed two blocks %d, so the order has forked after position %d; "+
-					"keep every folder, and salvage each branch from its own", height, last)
-			}
-			found = b
 		}
+	}
+	if found != nil && len(holders) > 1 {
+		return nil, code.BadBlock.Errorf("there are different blocks %d in %s, so a folder is false or the order has forked; "+
+			"keep every folder, and salvage each branch from its own", height, strings.Join(slices.Sorted(maps.Values(holders)), " and "))
 	}
 	if found == nil && r.claimed >= height {
 		return nil, code.Damaged.Errorf("no folder has a good copy of block %d, which follows position %d, but %s goes on to block %d; "+

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/overlay"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
 )
@@ -24,8 +25,8 @@ const maxRecovery = 4 << 30
 
 // A source has some of a ledger's history. It yields every copy that it can read, and is safe for concurrent use.
 type source interface {
-	// blocks yields copies of the block after a chain's tip, unchecked.
-	blocks(chain *ledger.Chain) iter.Seq[*ledger.Block]
+	// blocks yields copies of the block after a chain's tip, unchecked, and the path of each.
+	blocks(chain *ledger.Chain) iter.Seq2[*ledger.Block, string]
 	// manifests yields unchecked copies, given the height of the first block that lists the batch.
 	manifests(height uint64, id batch.ID) iter.Seq[*batch.Manifest]
 	// columns yields only columns that have been checked against m.
@@ -54,6 +55,10 @@ func OpenRemains(ctx context.Context, ledgerID digest.Hash, folders []string, wa
 				found = true
 				r.addHistory(dir, warn)
 			}
+		}
+		engine := filepath.Join(folder, node.EngineDir)
+		if signed := signing.SignedHeight(disk.OS, engine); signed > 0 {
+			r.noteClaim(signed-1, engine) // a dealer signs only once it has the block before
 		}
 		for _, dir := range []string{folder, filepath.Join(folder, node.KeptDir)} {
 			if dir := filepath.Join(dir, volume.Prefix(ledgerID)); isDir(dir) {
@@ -99,6 +104,7 @@ func (r *Remains) at(ctx context.Context, height uint64) []source {
 // A history is the store of one node.
 type history struct {
 	ledger digest.Hash
+	dir    string
 	store  *store.Store
 }
 
@@ -113,7 +119,7 @@ func (r *Remains) addHistory(dir string, warn func(error)) {
 		warn(err)
 		return
 	}
-	r.histories = append(r.histories, &history{r.ledger, s})
+	r.histories = append(r.histories, &history{r.ledger, dir, s})
 	reached, certain := s.Reached()
 	if tip := s.Tip(); tip != nil {
 		reached = max(reached, tip.Header.Height)
@@ -133,8 +139,12 @@ func one[T any](read func() (T, error)) iter.Seq[T] {
 	}
 }
 
-func (h *history) blocks(chain *ledger.Chain) iter.Seq[*ledger.Block] {
-	return one(func() (*ledger.Block, error) { return h.store.HeldBlock(chain.Tip.Height + 1) })
+func (h *history) blocks(chain *ledger.Chain) iter.Seq2[*ledger.Block, string] {
+	return func(yield func(*ledger.Block, string) bool) {
+		if b, err := h.store.HeldBlock(chain.Tip.Height + 1); err == nil {
+			yield(b, h.dir)
+		}
+	}
 }
 
 func (h *history) manifests(_ uint64, id batch.ID) iter.Seq[*batch.Manifest] {

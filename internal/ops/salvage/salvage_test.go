@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,14 +18,20 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/ibft"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/protocol/seal"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/signing"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 func ok(t testing.TB, err error) {
@@ -288,6 +295,30 @@ func TestEveryReceiptMustBeReached(t *testing.T) {
 	w.expect(with(receipt), w.folders(0, 1), w.all()[:1], code.BadReceipt)
 }
 
+// signAt gives a folder the signing record of a dealer that has voted at a height.
+func (w *wreck) signAt(folder string, height uint64) {
+	dir, key, chain := filepath.Join(folder, node.EngineDir), sign.PublicKey{1}, seal.Chain{Epoch: w.State.Committee.Epoch}
+	mark, err := watermark.Open(disk.OS, filepath.Join(w.t.TempDir(), "key"), chain.Ledger, key, watermark.Mark{})
+	ok(w.t, err)
+	defer mark.Close()
+	ok(w.t, errors.Join(mark.Begin(chain.Epoch), signing.Create(disk.OS, dir, chain.Epoch, key)))
+	s, _, err := signing.Open(signing.Config{FS: disk.OS, Dir: dir, Mirror: mark, Chain: chain, Key: key, Log: slog.New(slog.DiscardHandler)}, height)
+	ok(w.t, err)
+	defer s.Close()
+	ok(w.t, s.Save(ibft.Record{Height: height}))
+}
+
+func TestAHistoryThatEndsBeforeItsDealersVotesIsNotWhole(t *testing.T) {
+	w := newWreck(t, ledgertest.New(t, 4))
+	last := w.order(w.offer(nil, 1)).Header.Height
+	folders := w.folders(0, 1)
+	w.signAt(folders[0], last+1) // which may never have been sealed
+	w.expect(salvage.Plan{}, folders, w.all(), "")
+	w.signAt(folders[1], last+2)
+	w.expect(salvage.Plan{}, folders, w.all(), code.Damaged)
+	w.expect(salvage.Plan{To: 1}, folders, w.all(), "")
+}
+
 func TestTheLongerBranchOfAForkIsNotBelieved(t *testing.T) {
 	w := newWreck(t, ledgertest.New(t, 4))
 	w.order(w.offer(nil, 1))
@@ -296,6 +327,34 @@ func TestTheLongerBranchOfAForkIsNotBelieved(t *testing.T) {
 	w.order(w.offer(nil, 1))
 	w.order(w.offer(nil, 1))
 	w.expect(salvage.Plan{}, append(w.folders(0, 1), branch), w.all()[:1], code.BadBlock)
+}
+
+// The honest folders begin after the fork, as when nodes have dropped old history, so none of their blocks follows a forged one.
+func TestRetiredKeysCannotFillAGapWithALongerBranch(t *testing.T) {
+	w := newWreck(t, ledgertest.New(t, 4))
+	state, branch := w.State, slices.Clone(w.Blocks)
+	fork := len(branch)
+	for range 50 {
+		var b *ledger.Block
+		b, w.State = w.Compose(ledger.Proposal{}, w.Signers())
+		branch = append(branch, b)
+	}
+	w.State = state
+	w.order(w.offer(nil, 1))
+	w.Handover()
+	w.order(w.offer(nil, 1))
+	if len(w.Blocks) >= len(branch) {
+		t.Fatalf("the true order has %d blocks, and the forged one %d", len(w.Blocks), len(branch))
+	}
+	honest := []string{w.archive(0, 1), w.archive(1, 1)}
+	for _, dir := range honest {
+		files, _ := filepath.Glob(filepath.Join(dir, "*", "*", fmt.Sprintf("%09d-*", fork)))
+		for _, file := range files {
+			ok(t, os.RemoveAll(file))
+		}
+	}
+	w.expect(salvage.Plan{}, honest, nil, code.Damaged)
+	w.expect(salvage.Plan{}, append(honest, w.folder(2, branch, false)), nil, code.BadBlock)
 }
 
 func TestAFolderOfAnotherKindOrLedgerIsAnError(t *testing.T) {

@@ -171,30 +171,30 @@ type archived struct {
 }
 
 // values yields what the files of the kinds from one to another have under a key.
-func (a *archived) values(from, to volume.Kind, key []byte) iter.Seq2[volume.Kind, []byte] {
-	return func(yield func(volume.Kind, []byte) bool) {
+func (a *archived) values(from, to volume.Kind, key []byte) iter.Seq2[*openFile, []byte] {
+	return func(yield func(*openFile, []byte) bool) {
 		for _, f := range a.files {
 			if f.kind < from || f.kind > to {
 				continue
 			}
-			if value := f.get(a.ctx, key); value != nil && !yield(f.kind, value) {
+			if value := f.get(a.ctx, key); value != nil && !yield(f, value) {
 				return
 			}
 		}
 	}
 }
 
-func (a *archived) blocks(chain *ledger.Chain) iter.Seq[*ledger.Block] {
+func (a *archived) blocks(chain *ledger.Chain) iter.Seq2[*ledger.Block, string] {
 	key := volume.BlockKey(chain.Tip.Height + 1)
-	return func(yield func(*ledger.Block) bool) {
-		for _, value := range a.values(volume.Common, volume.Common, key) {
+	return func(yield func(*ledger.Block, string) bool) {
+		for f, value := range a.values(volume.Common, volume.Common, key) {
 			unsealed, err := volume.DecodeBlock(value)
 			if err != nil {
 				continue
 			}
 			for _, value := range a.values(volume.Seals, volume.Seals, key) {
 				b := &ledger.Block{Header: unsealed.Header, Body: unsealed.Body}
-				if wire.Unmarshal(value, &b.Seal) == nil && !yield(b) {
+				if wire.Unmarshal(value, &b.Seal) == nil && !yield(b, f.path) {
 					return
 				}
 			}
@@ -214,8 +214,8 @@ func (a *archived) manifests(height uint64, id batch.ID) iter.Seq[*batch.Manifes
 
 func (a *archived) columns(height uint64, id batch.ID, m *batch.Manifest) iter.Seq[[]batch.Column] {
 	return func(yield func([]batch.Column) bool) {
-		for seat, value := range a.values(0, volume.Kind(m.Size()-1), volume.BatchKey(height, id)) {
-			if columns, err := volume.CheckColumns(a.ledger, m, int(seat), value); err == nil && !yield(columns) {
+		for f, value := range a.values(0, volume.Kind(m.Size()-1), volume.BatchKey(height, id)) {
+			if columns, err := volume.CheckColumns(a.ledger, m, int(f.kind), value); err == nil && !yield(columns) {
 				return
 			}
 		}
