@@ -219,6 +219,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [testing-mounts-and-archives](testing-mounts-and-archives.md) | What an independent tester broke in erasure, archives and the count of lost trades: five faults, and what held. |
 | [testing-order-keys](testing-order-keys.md) | What an independent tester broke in order keys, deals and the upgrade to version 4: twelve bugs, and what held. |
 | [testing-the-upgrade](testing-the-upgrade.md) | An independent tester's upgrade by the guides and back, races between the two clients, and whether the lab's figures for deals are honest. |
+| [testing-the-deposit](testing-the-deposit.md) | What an independent tester broke in salvage and in a ledger that follows another: three bugs, and what held there and in short receipts. |
 | [testing-the-audit-key](testing-the-audit-key.md) | What an independent tester broke in the audit key and in the gateway's admission: five bugs, and what held. |
 | [testing-the-push](testing-the-push.md) | Attempts to make a watcher miss, repeat or misjudge a deal: ten bugs, and what held. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
