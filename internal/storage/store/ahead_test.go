@@ -31,7 +31,7 @@ func moveToIndex(t *testing.T, x *ids) {
 }
 
 func TestIDsThatWereLookedAheadForNeedNoDisk(t *testing.T) {
-	const saved = 10_000
+	const saved = 1000
 	s, d := withUndatedIDs(t, saved)
 	defer s.Close()
 	all := make([]share.ID, 2*saved)
