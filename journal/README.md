@@ -222,5 +222,6 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [testing-the-deposit](testing-the-deposit.md) | What an independent tester broke in salvage and in a ledger that follows another: three bugs, and what held there and in short receipts. |
 | [testing-the-audit-key](testing-the-audit-key.md) | What an independent tester broke in the audit key and in the gateway's admission: five bugs, and what held. |
 | [testing-the-push](testing-the-push.md) | Attempts to make a watcher miss, repeat or misjudge a deal: ten bugs, and what held. |
+| [testing-invoices](testing-invoices.md) | Attempts to get a wrong invoice through kills, restores, readings and replaced keys: four bugs, and what held. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
 | [node-parts](node-parts.md) | Splitting a type of 52 fields and 182 methods into nine parts, and why four would not do. |

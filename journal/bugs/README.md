@@ -703,6 +703,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1180](1180-a-plain-trade-passed-the-agents-limits.md) | An acceptance that was sent as a plain trade passed the agent's limits | fixed |
 | [1181](1181-the-bulk-void-skipped-a-deal-of-nothing.md) | Voiding a member's deals skipped those that had been adjusted to nothing | fixed |
 | [1182](1182-a-lost-row-made-an-accepted-offer-lapse.md) | With one row lost, the office said that an accepted offer had lapsed | fixed |
+| [1183](1183-two-files-of-readings-were-misread.md) | Two kinds of file gave too low a reading, with no error | fixed |
 | [1200](1200-an-offer-was-billed-on-two-ledgers.md) | A repeated offer was billed on a lost ledger and on the one that follows it | fixed |
 | [1201](1201-salvage-ignored-the-signing-record.md) | Salvage called a history whole that its own dealers had voted beyond | fixed |
 | [1202](1202-salvage-believed-a-forged-branch.md) | Salvage believed a branch that retired keys had forged | fixed |

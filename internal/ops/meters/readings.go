@@ -21,7 +21,8 @@ import (
 type Reading struct {
 	Start, End time.Time
 	Wh         int64
-	Line       int // of the file
+	Line       int    // of the file
+	rest       string // of its row, by which two meters that read the same differ from a line that is given twice
 }
 
 // Readings has each member's, in order of time. No two of one member overlap.
@@ -74,7 +75,7 @@ func parse(file []byte, f Format) (Readings, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
-		readings[name] = append(readings[name], Reading{start, end, amounts[i], r.line})
+		readings[name] = append(readings[name], Reading{start, end, amounts[i], r.line, r.rest})
 	}
 	return readings, readings.order()
 }
@@ -92,7 +93,9 @@ func (all Readings) order() error {
 	for _, name := range all.Members() {
 		own := all[name]
 		slices.SortStableFunc(own, func(a, b Reading) int { return a.Start.Compare(b.Start) })
-		own = slices.CompactFunc(own, func(a, b Reading) bool { return a.Start.Equal(b.Start) && a.End.Equal(b.End) && a.Wh == b.Wh })
+		own = slices.CompactFunc(own, func(a, b Reading) bool {
+			return a.Start.Equal(b.Start) && a.End.Equal(b.End) && a.Wh == b.Wh && a.rest == b.rest
+		})
 		for i := 1; i < len(own); i++ {
 			if own[i].Start.Before(own[i-1].End) {
 				return fmt.Errorf("lines %d and %d both give %s a reading for %s; keep one, or give their sum if the member has two meters",

@@ -30,6 +30,7 @@ type table struct {
 type row struct {
 	line                       int
 	member, start, end, amount string
+	rest                       string // the other cells, joined
 }
 
 // A unit is the name of one of energy, in lower case.
@@ -114,12 +115,12 @@ func (t *table) readRows(records *csv.Reader) error {
 			return strings.TrimSpace(cells[i])
 		}
 		line, _ := records.FieldPos(0)
-		r := row{line, cell(t.column.member), cell(t.column.start), cell(t.column.end), cell(t.column.amount)}
+		r := row{line, cell(t.column.member), cell(t.column.start), cell(t.column.end), cell(t.column.amount), t.rest(cells)}
 		switch {
 		case slices.ContainsFunc(cells, t.swallowsRows):
 			return fmt.Errorf("line %d: a quote is not closed, so the lines after it would be lost; remove it, or close it", line)
 		case t.isDecoration(r, cells):
-		case len(cells) > t.width && strings.TrimSpace(strings.Join(cells[t.width:], "")) != "":
+		case t.overflows(cells):
 			return fmt.Errorf("line %d: has more cells than the header, as when a number has a comma in it; put such a number in quotes", line)
 		default:
 			t.rows = append(t.rows, r)
@@ -129,6 +130,27 @@ func (t *table) readRows(records *csv.Reader) error {
 		return errors.New("the file has a header, and no readings below it")
 	}
 	return nil
+}
+
+// overflows reports whether a row has more cells than the header. Empty ones pass, unless a comma in the energy may have pushed them there.
+func (t *table) overflows(cells []string) bool {
+	if len(cells) <= t.width {
+		return false
+	}
+	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+	split := t.separator == ',' && isDigits(cells[t.column.amount]) && isDigits(cells[t.column.amount+1])
+	return split || strings.TrimSpace(strings.Join(cells[t.width:], "")) != ""
+}
+
+// rest joins the cells of the columns that are not read.
+func (t *table) rest(cells []string) string {
+	var joined strings.Builder
+	for i, cell := range cells {
+		if c := t.column; i != c.member && i != c.start && i != c.end && i != c.amount {
+			joined.WriteString(strings.TrimSpace(cell) + "\n")
+		}
+	}
+	return strings.TrimRight(joined.String(), "\n")
 }
 
 // swallowsRows reports whether a cell goes on over a line that looks like a row of its own. A note may well have two lines.
