@@ -24,6 +24,8 @@ Its 72 deals crossed the ends of months and the change of the clocks. Some had n
 - Five offices printed the same bytes for 30 questions: one migrated, two restored and two new, on both databases and in three time zones.
 - `party_deals` agreed with the model on both databases. Before the fix of bug 1181 it did not, which was the only sign of that bug in this script.
 
+Those are the results of one seed, before and after the fixes. A second seed agreed for two months, and then ended at a fault of the script, which voided a deal again with another reason and was refused.
+
 Other trials wrote off a deal and half of two adjustments, replaced the key of `settlement` between adjustments, and removed a buyer and admitted it again. Each answer was right or was refused.
 
 **An office of an earlier release cannot bill an adjusted deal in full.** An adjustment needs version 4 of the protocol. The office of d4cfc1f8 stopped with `too_old` when that version came in, and its `statement` failed the same way against either office.
@@ -45,3 +47,4 @@ which trades it counts, and they check the whole summary. `TestNoAdviceRepeatsTh
 - A deal's ID holds its expiry in 32 bits, so by reading, the agent may call an offer that expires after 2106 lapsed.
 - By reading, a file separated by semicolons in which every Wh is written like `850.000` is taken to group thousands.
 - A date such as `27/06/01` with `--dates day-first` is in 2001. Readings that meet no deal give counts of zero, and exit with 0.
+- Voiding a deal that is void already, with another reason, fails and says that its void "was begun". By reading, one half-void with another reason also stops a bulk void, until it has been finished by its ID.
