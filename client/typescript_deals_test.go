@@ -121,6 +121,9 @@ func TestTypeScriptAndGoMakeOneOfferUnderAKey(t *testing.T) {
 	}
 	refuses(code.Malformed, "auction-9", terms)
 	refuses(code.TooEarly, dated(time.Hour), terms)
+	timed := terms
+	timed.Expires = time.Now().Add(2 * time.Hour).Truncate(time.Second).UTC()
+	refuses(code.TooEarly, dated(time.Hour), timed)
 	refuses(code.ExpiredOffer, dated(-time.Hour), terms)
 	refuses(code.Malformed, key, saleOf("bob", "eve", 1))
 	refuses(code.UnknownMember, key, saleOf("ann", "nobody", 1))

@@ -38,6 +38,9 @@ export class Deals {
   async propose({ key, expires, ...chosen }: Proposal, rest: Deadline): Promise<Offer> {
     const parsed = parseOrderKey(key);
     this.orders.ensureNotOfPredecessor(parsed); // on this ledger the same terms would be a second deal
+    // The offer of a key that is dated ahead would stay open for too long, and would pass for a new one on a ledger that follows this.
+    const ripe = (parsed.ripensMs ?? 0) <= this.proofs.clock.now();
+    ensure(ripe, "too_early", "the key is dated over ten minutes after this machine's time; date a key by when its offer is made");
     const deadline = expires === undefined ? this.#defaultExpiry(key) : expiryOf(expires);
     const terms = checkedTerms({ ...chosen, expires: deadline, nonce: "00".repeat(12) });
     const maker = await this.headers.nameOf(this.keys.address, rest);
@@ -45,12 +48,9 @@ export class Deals {
     return this.#offer({ kind: "deal", terms, deadline, maker }, rest);
   }
 
-  /** Refuses a key that is dated ahead, whose offer would stay open for longer than its maker thinks. */
   #defaultExpiry(key: string): Date {
     const made = keyTime(key);
     ensure(made, "malformed", "the key has no time, so a repeat would be another deal; give an expiry, or a key from newKey");
-    const ripe = parseOrderKey(key).ripensMs! <= this.proofs.clock.now();
-    ensure(ripe, "too_early", "the key is dated over ten minutes after this machine's time; date a key by when its offer is made");
     return new Date(made.getTime() + DEFAULT_VALIDITY_MS);
   }
 
