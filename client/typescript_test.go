@@ -397,9 +397,15 @@ func TestTypeScriptTakesNoForgedRefusal(t *testing.T) {
 	ts.reads(profile, drafts[0].ID(), "any", drafts[0].Body)
 	for guess := range 4 {
 		attempts := s.forgeRefusals(drafts[0], guess)
-		for limit := int64(2000); attempts.Load() == 0 && limit <= 32000; limit *= 2 { // on a busy machine the look-up can take all the time
-			ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: limit})
-		}
+		stop, ctx := filepath.Join(t.TempDir(), "stop"), t.Context()
+		go func() { // the read has two seconds from the first forgery, however long it takes to get there
+			for attempts.Load() == 0 && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(2 * time.Second)
+			os.WriteFile(stop, nil, 0o600)
+		}()
+		ts.expect(code.Unavailable, task{Profile: profile, Verb: "read", ID: drafts[0].ID(), TimeoutMs: ample.Milliseconds(), StopFile: stop})
 		if attempts.Load() == 0 {
 			t.Error("the forger was never asked")
 		}
