@@ -139,12 +139,33 @@ func TestTypeScriptWithNoRosterReportsATradeThatBindsNobody(t *testing.T) {
 	newScript(t).expect(code.UnknownMember, task{Profile: c.ProfileDir("m0"), NoRoster: true, Verb: "save", Draft: client.MarshalDraft(draft)})
 }
 
-func TestTypeScriptInABrowser(t *testing.T) {
+func findBrowser(t *testing.T) string {
 	browser, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if err != nil && os.Getenv("CHROMIUM") == "" {
 		t.Skip("install chromium, or name a browser in CHROMIUM")
 	}
 	must(t, err)
+	return browser
+}
+
+// openPage starts a browser. The last of its arguments is the page's URL.
+func openPage(t *testing.T, browser string, arguments ...string) (stop func()) {
+	cmd := exec.Command(browser, "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--remote-debugging-port=0", "--user-data-dir="+t.TempDir())
+	if os.Geteuid() == 0 {
+		cmd.Args = append(cmd.Args, "--no-sandbox") // or it will not start
+	}
+	cmd.Args = append(cmd.Args, arguments...)
+	cmd.Stderr, cmd.SysProcAttr = io.Discard, &syscall.SysProcAttr{Setpgid: true}
+	must(t, cmd.Start())
+	return func() {
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		cmd.Wait()
+	}
+}
+
+func TestTypeScriptInABrowser(t *testing.T) {
+	browser := findBrowser(t)
 	c := newCluster(t, devnet.Options{Dealers: 4})
 	ctx := within(t, 5*time.Minute)
 
@@ -178,15 +199,7 @@ func TestTypeScriptInABrowser(t *testing.T) {
 		})
 	})
 
-	cmd := exec.Command(browser, "--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--remote-debugging-port=0", "--user-data-dir="+t.TempDir(), "--ignore-certificate-errors-spki-list="+fingerprint, site.URL+"/page.html")
-	if os.Geteuid() == 0 {
-		cmd.Args = append(cmd.Args, "--no-sandbox") // or it will not start
-	}
-	cmd.Stderr, cmd.SysProcAttr = io.Discard, &syscall.SysProcAttr{Setpgid: true}
-	must(t, cmd.Start())
-	defer cmd.Wait()
-	defer syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+	defer openPage(t, browser, "--ignore-certificate-errors-spki-list="+fingerprint, site.URL+"/page.html")()
 
 	var report struct {
 		Error, Keys, Vault string

@@ -68,6 +68,9 @@ type task struct {
 	NoRoster   bool            `json:"noRoster,omitempty"`
 	Terms      *deal.Terms     `json:"terms,omitempty"`
 	Offer      *deal.Offer     `json:"offer,omitempty"`
+
+	Cursor      string `json:"cursor,omitempty"`
+	ReadExpired bool   `json:"readExpired,omitempty"`
 }
 
 type reply struct {
@@ -79,6 +82,7 @@ type reply struct {
 	Body, Draft     []byte
 	Receipt, Offer  json.RawMessage
 	Verdict         verdict
+	News            news
 }
 
 func newScript(t *testing.T) *script {

@@ -30,7 +30,7 @@ func (g *grid) scriptedOffice(priority int, script func(*officeapi.Watch) frames
 // pacedOffice is scriptedOffice, but goes on to send what it is given later.
 func (g *grid) pacedOffice(priority int, script func(*officeapi.Watch) frames, later <-chan frames) office.Contact {
 	settings := pin.Server(readtest.Settlement.Signer())
-	settings.NextProtos = []string{officeapi.WatchProtocol}
+	settings.ClientAuth, settings.NextProtos = tls.RequireAnyClientCert, []string{officeapi.WatchProtocol}
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", settings)
 	g.must(err)
 	g.t.Cleanup(func() { listener.Close() })

@@ -174,6 +174,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [bugs/](bugs/README.md) | The numbered bugs by component, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
 | [outbox-queue](outbox-queue.md) | The outbox as one log: erasure by key, and one sync for an order in place of eight. |
+| [typescript-deals-and-inbox](typescript-deals-and-inbox.md) | Deals in the second client, and how a page keeps a watch open. |
 | [typescript-in-version-4](typescript-in-version-4.md) | The second client's order keys, and what it found in the first. |
 | [fate-of-a-reference](fate-of-a-reference.md) | One judge of what became of a reference. |
 | [period-ends](period-ends.md) | Ending a period on the dealers' evidence. |

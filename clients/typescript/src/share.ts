@@ -32,7 +32,7 @@ export function vaultOf(key: Bytes, auditKey: Bytes | undefined): Vault {
   return { X: parsePoint(key) ?? IDENTITY, S };
 }
 
-const xor = (a: Bytes, b: Bytes) => a.map((byte, k) => byte ^ b[k]);
+export const xor = (a: Bytes, b: Bytes) => a.map((byte, k) => byte ^ b[k]);
 const leaf = (seat: number, digest: Bytes, piece: Bytes) => H("leaf", u8(seat), digest, piece);
 const bind = (T: Bytes, K: Bytes | undefined, root: Bytes) => (K ? H4("binding", T, K, root) : H("binding", T, root));
 const challenge = ({ ledger, epoch }: Scope, m: Front, T: Bytes, K: Bytes) =>

@@ -2,9 +2,20 @@
 
 import { existsSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { FinalError, judge, type Member, parseOffer, PendingError, SealedError, verifyReceipt } from "../src/index.js";
-import { openProfile } from "../src/node.js";
+import {
+  FinalError,
+  judge,
+  type Member,
+  parseOffer,
+  PendingError,
+  SealedError,
+  verifyReceipt,
+  type News,
+  type Watch,
+} from "../src/index.js";
+import { officesOf, openProfile } from "../src/node.js";
 
+const watches = new Map<string, { watch: Watch; news: AsyncGenerator<News, void> }>();
 const members = new Map<string, Member>();
 let lastRead: Awaited<ReturnType<Member["read"]>>;
 const encode = (b: Uint8Array) => Buffer.from(b).toString("base64");
@@ -49,6 +60,18 @@ async function perform({ profile, patienceMs, noRoster, verb, key, to, body, dra
     case "judge":
       const judged = await member.read(id, options);
       return { verdict: judge(judged, await member.rosterFor(judged, options)) };
+    case "watch":
+      await watches.get(profile)?.news.return();
+      const watch = member.watch({ ...options, offices: officesOf(profile) });
+      watches.set(profile, { watch, news: watch[Symbol.asyncIterator]() });
+      return {};
+    case "expect":
+      watches.get(profile)!.watch.expect(new Date(options.offer.expires));
+      return {};
+    case "news":
+      const news = (await watches.get(profile)!.news.next()).value!;
+      const items = news.items.map((item) => ({ ...item, body: "body" in item ? encode(item.body) : undefined }));
+      return { news: { ...news, items, outage: news.outage?.message } };
     case "burst":
       return { receipt: (await Promise.all([...Array(8)].map(() => member.submit(to, decode(body), options))))[0] };
     case "save":

@@ -16,6 +16,9 @@ import (
 // WatchProtocol is the name by which both ends choose a watch in the TLS handshake, on the port of the office's calls.
 const WatchProtocol = "sealed-watch/1"
 
+// WatchPath is where a page opens a WebSocket on that port, to carry the same TLS.
+const WatchPath = "/v1/watch"
+
 const (
 	// PingEvery is how often an idle member sends a Ping.
 	PingEvery = 30 * time.Second

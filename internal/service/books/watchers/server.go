@@ -196,7 +196,11 @@ func (s *Server) Wait() { s.tasks.Wait() }
 
 // open returns an admitted watcher, or else closes the connection.
 func (s *Server) open(ctx context.Context, raw net.Conn) *watcher {
-	conn, err := pin.Accept(ctx, raw, s.tls)
+	stream, err := streamOf(ctx, raw)
+	if err != nil {
+		return nil
+	}
+	conn, err := pin.Accept(ctx, stream, s.tls)
 	if err != nil {
 		return nil
 	}

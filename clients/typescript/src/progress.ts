@@ -1,0 +1,98 @@
+// How far a watch has come, at whichever offices, and which items it gives. Nothing here makes a call.
+
+import type { Pushed } from "./frames.js";
+import type { Contents } from "./pushed.js";
+import { type Bytes, ensure, H4, hex, utf8 } from "./wire.js";
+
+/** One of the member's trades, verified and judged. Other trades' positions are the office's word, and are 0 if there is none. */
+export type Item = Contents & {
+  position: number;
+  id: string;
+  time: Date;
+  /** Whether it accepts a deal that no earlier trade had accepted, and that has not ended. What ends it later comes as an item of its own. */
+  live: boolean;
+  /** The position that accepted this deal first. */
+  repeats: number;
+  /** The position that has ended the deal which this trade is about. A void that lacks it has not taken effect yet. */
+  endedBy: number;
+  /** The trade lies behind the cursor, and was written off for a time. It may be new to the member, or a repeat. */
+  returned: boolean;
+  /** The trade is a void that comes again, because the void to the other party has now ended its deal. */
+  amended: boolean;
+};
+
+export function itemOf({ position, id, timeMs, repeats, returned, amended, ...record }: Pushed, contents: Contents): Item {
+  const ends = contents.kind === "cancel" || (contents.kind === "void" && contents.alone);
+  const endedBy = record.endedBy || (ends ? position : 0);
+  const live = contents.kind === "deal" && !repeats && !endedBy;
+  return { ...contents, position, id, time: new Date(timeMs), live, repeats, endedBy, returned, amended };
+}
+
+/** Ends each deal that one of the items ends. The office's word on a deal is only as of when it sent that. */
+export function linked(items: Item[]): Item[] {
+  const endings = new Map(items.flatMap((item) => ("deal" in item && item.endedBy ? [[item.deal, item.endedBy] as const] : [])));
+  return items.map((item) =>
+    item.kind === "deal" && !item.endedBy && endings.has(item.deal) ? { ...item, live: false, endedBy: endings.get(item.deal)! } : item,
+  );
+}
+
+export class Progress {
+  /** The member has had all its trades up to here, by an office's word. */
+  position: number;
+  /** It has had all from before this time, likewise. */
+  timeMs = 0;
+  /** The position of the last trade that was given, or else the one that the caller gave. */
+  #proven: number;
+  /** A short hash of the ledger and the member's name, once that is known. */
+  #owner?: string;
+  /** By the position of each returned trade that was given, whether its deal had ended. */
+  readonly #returned = new Map<number, boolean>();
+
+  /** Takes a cursor of Go's too, whose third part it has no use for. */
+  constructor(cursor: string | number = 0) {
+    const [, position, owner] = /^(\d{1,15})(?:\.([0-9a-f]{16})(?:\.[0-9a-f]{296})?)?$/.exec(String(cursor).trim()) ?? [];
+    ensure(position, "malformed", "not in the form of a cursor; give one that a watch has given, or the position of your last trade");
+    this.position = this.#proven = Number(position);
+    this.#owner = /[^0]/.test(owner ?? "") ? owner : undefined;
+  }
+
+  get cursor(): string {
+    return this.#owner ? `${this.position}.${this.#owner}` : String(this.position);
+  }
+
+  /** Refuses the cursor of another member or ledger, which would skip trades in silence. */
+  claim(ledger: Bytes, name: string) {
+    const own = hex(H4("cursor-owner", ledger, utf8(name)).subarray(0, 8));
+    this.#owner ??= own;
+    ensure(this.#owner === own, "bad_config", "the cursor is of another member or ledger; give this member's own, or start with none");
+  }
+
+  /** Takes back an office's word that has put the cursor past the ledger's proven last position. Other offices would skip trades. */
+  holdAgainst(last: number) {
+    ensure(this.#proven <= last, "malformed", `the cursor is at position ${this.#proven}, but the ledger ends at ${last}`);
+    if (this.position > last) this.position = this.#proven;
+  }
+
+  reach(position: number, timeMs: number) {
+    [this.position, this.timeMs] = [Math.max(this.position, position), Math.max(this.timeMs, timeMs)];
+  }
+
+  /** Reports whether a verified item is to be given, and notes it. A trade returns once, and a void once more if it has become whole. */
+  admit({ kind, position, time, endedBy, returned, amended }: Item): boolean {
+    if (amended) {
+      const isNews = kind === "void" && endedBy > this.position;
+      if (isNews) this.reach(endedBy, time.getTime());
+      return isNews;
+    }
+    const hadEnded = this.#returned.get(position);
+    if (returned) {
+      const ends = kind !== "deal" && endedBy > 0;
+      this.#returned.set(position, hadEnded || ends);
+      return hadEnded === undefined || (ends && !hadEnded);
+    }
+    ensure(position > this.position, "bad_inbox", `the office sends position ${position} out of order`);
+    this.#proven = position;
+    this.reach(position, time.getTime());
+    return hadEnded === undefined;
+  }
+}

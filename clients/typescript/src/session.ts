@@ -1,0 +1,182 @@
+// A watch's connection to one office.
+
+import { type Deadline, deadlineOf } from "./deadline.js";
+import type { Expected } from "./expected.js";
+import { type Frame, Frames, PING_EVERY_MS, type Pong, PONG_TIMEOUT_MS, type Pushed, WATCH_PROTOCOL } from "./frames.js";
+import type { Headers } from "./headers.js";
+import type { Keys } from "./keys.js";
+import type { Office } from "./offices.js";
+import { type Pipe, webSocket } from "./pipe.js";
+import { type Item, itemOf, type Progress } from "./progress.js";
+import type { Proofs } from "./proofs.js";
+import type { PushReader, Shared } from "./pushed.js";
+import type { RosterView } from "./rosterview.js";
+import { secure } from "./tls.js";
+import { OFFICE } from "./verdict.js";
+import { type Bytes, checking, ensure, equal } from "./wire.js";
+
+/** How long an office may have been unsure of holding the whole ledger. */
+const MAX_STALE_MS = 12_000;
+/** The longest that a watch goes by one proof of the office's key. */
+const KEY_LIFE_MS = 3_600_000;
+/** How long verified items may wait for those that have come with them. */
+const BURST_MS = 250;
+
+/** The parts of a member that a watch uses. */
+export interface Watcher {
+  keys: Keys;
+  proofs: Proofs;
+  rosters: RosterView;
+  headers: Headers;
+  newReader(): PushReader;
+}
+
+/** What all the sessions of one watch share. */
+export interface Following {
+  progress: Progress;
+  expected: Expected;
+  reader: PushReader;
+  readExpired: boolean;
+  signal: AbortSignal;
+}
+
+/** What the frames that came together have brought. */
+export interface Burst {
+  items: Item[];
+  gap: number[];
+  pong?: Pong;
+}
+
+export const isStale = (pong?: Pong) => !!pong && pong.staleMs > MAX_STALE_MS;
+
+export class Session {
+  /** The ledger's last position when the session began. */
+  through = Infinity;
+  /** The office's key, when it is to be proven again, and the number of the roster that the member had then. */
+  #proven?: { key: Bytes; dueAt: number; under: number };
+  readonly #shared: Shared = {};
+  /** The records that have come out of order. Each is checked once, since a check can take calls to a gateway. */
+  readonly #revisited = new Set<string>();
+
+  constructor(
+    private readonly member: Watcher,
+    private readonly watch: Following,
+    private readonly office: Office,
+  ) {}
+
+  /** Yields until the connection ends, and then throws. What was verified before an error is yielded first. */
+  async *bursts(): AsyncGenerator<Burst, never> {
+    const { signal, expected } = this.watch;
+    const pipe = dial(this.office);
+    signal.addEventListener("abort", pipe.close);
+    let stopPings = () => {};
+    try {
+      const frames = await this.#open(pipe);
+      stopPings = expected.keepAsking((timeMs) => frames.ping(timeMs));
+      for (;;) {
+        const burst: Burst = { items: [], gap: [] };
+        const failure = await this.#fill(burst, frames).catch((err: Error) => err);
+        if (burst.pong || burst.items.length + burst.gap.length > 0) yield burst;
+        if (failure) throw failure;
+      }
+    } finally {
+      stopPings();
+      signal.removeEventListener("abort", pipe.close);
+      pipe.close();
+    }
+  }
+
+  #within(timeoutMs: number): Deadline {
+    return deadlineOf({ timeoutMs, signal: this.watch.signal });
+  }
+
+  async #open(pipe: Pipe): Promise<Frames> {
+    const { keys, proofs } = this.member;
+    await pipe.opened; // first, so that dead offices cost gateways nothing
+    const { key, last } = await this.#locate();
+    this.through = last;
+    const timer = setTimeout(pipe.close, PONG_TIMEOUT_MS);
+    const frames = new Frames(await secure(pipe, keys, key, WATCH_PROTOCOL).finally(() => clearTimeout(timer)));
+    const { ledger, committees } = proofs.verifier;
+    frames.open({
+      ledger,
+      after: this.watch.progress.position,
+      epoch: committees.pinnedEpoch,
+      unproved: this.watch.readExpired,
+      through: last,
+    });
+    return frames;
+  }
+
+  /** Proves the tip, and returns the office's key and the ledger's last position. */
+  async #locate(): Promise<{ key: Bytes; last: number }> {
+    const { keys, proofs, rosters, headers } = this.member;
+    const rest = this.#within(PONG_TIMEOUT_MS);
+    const tip = await headers.prove(rest);
+    const roster = await rosters.atTip(tip.roster, rest);
+    const [key, last] = [roster.address(this.office.member ?? OFFICE, tip.roster.number).sign, tip.first + tip.trades - 1];
+    this.watch.progress.claim(proofs.verifier.ledger, await headers.nameOf(keys.address, rest));
+    this.watch.progress.holdAgainst(last);
+    this.#proven = { key, dueAt: performance.now() + KEY_LIFE_MS * (1 - Math.random() / 2), under: rosters.roster?.number ?? 0 };
+    return { key, last };
+  }
+
+  /** Ends the session if the office's key has been replaced, as a stolen one is. Its thief would never say so in a pong. */
+  async #checkKey() {
+    const [{ key, dueAt, under }, { roster }] = [this.#proven!, this.member.rosters];
+    const suspect = roster && roster.number !== under && roster.retired(key, roster.number);
+    if (!suspect && performance.now() < dueAt) return;
+    ensure(equal((await this.#locate()).key, key), "unauthenticated", "the office's key has been replaced since the watch connected");
+  }
+
+  async #fill(burst: Burst, frames: Frames): Promise<void> {
+    const first = await frames.next();
+    const until = performance.now() + BURST_MS;
+    await this.#checkKey();
+    await this.#take(first, burst);
+    while (frames.ready && performance.now() < until) await this.#take(await frames.next(), burst);
+  }
+
+  async #take(frame: Frame, burst: Burst) {
+    const { proofs, rosters } = this.member;
+    switch (frame.kind) {
+      case "refusal":
+        throw frame.error;
+      case "record":
+        return this.#takeRecord(frame, burst);
+      case "pong":
+        // One false time from the future would lapse all later offers.
+        this.watch.progress.reach(frame.position, Math.min(frame.timeMs, proofs.clock.now()));
+        if (frame.roster.number > (rosters.roster?.number ?? 0)) rosters.check();
+        burst.pong = frame;
+        return;
+      case "step":
+        return; // this client follows handovers through gateways
+      default:
+        this.#shared[frame.kind] = frame.data;
+    }
+  }
+
+  async #takeRecord(record: Pushed, burst: Burst) {
+    const { progress, reader, readExpired } = this.watch;
+    const proved = record.proof.length > 0;
+    if (record.returned || record.amended) {
+      const visit = `${record.position} ${record.amended} ${record.endedBy > 0}`;
+      if (this.#revisited.has(visit)) return;
+      this.#revisited.add(visit);
+      if (!proved && !readExpired) return void burst.gap.push(record.position);
+    }
+    ensure(proved || readExpired, "bad_inbox", `the office sends position ${record.position} with no proof`);
+    const rest = this.#within(PING_EVERY_MS + PONG_TIMEOUT_MS);
+    const item = itemOf(record, await (proved ? reader.open(record, this.#shared, rest) : reader.rebuild(record, rest)));
+    if (progress.admit(item)) burst.items.push(item);
+  }
+}
+
+/** Returns a pipe that is closed unless it opens in time. */
+function dial({ address, connect = webSocket }: Office): Pipe {
+  const pipe = checking("bad_config", () => connect(address));
+  const timer = setTimeout(pipe.close, PONG_TIMEOUT_MS);
+  pipe.opened.catch(() => {}).finally(() => clearTimeout(timer));
+  return pipe;
+}

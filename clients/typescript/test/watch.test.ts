@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Rotation } from "../src/offices.js";
+import { webSocket } from "../src/pipe.js";
+import { type Item, linked, Progress } from "../src/progress.js";
+import { SealedError } from "../src/wire.js";
+
+test("a WebSocket that outruns its reader is closed, and what it had brought is still read", async () => {
+  let socket: any;
+  const Fake = class {
+    closed = false;
+    constructor() {
+      socket = this;
+    }
+    close = () => (this.closed = true);
+  };
+  Object.assign(globalThis, { WebSocket: Fake });
+  const pipe = webSocket("ws://office.invalid/v1/watch");
+  for (let i = 0; i < 20; i++) socket.onmessage({ data: new Uint8Array(1 << 20).fill(i).buffer });
+  assert.ok(socket.closed);
+  const data = await pipe.read();
+  assert.deepEqual([data.length, data.at(-1)], [9 << 20, 8]);
+  await assert.rejects(pipe.read());
+});
+
+test("a deal is not live beside the item that ends it", () => {
+  const deal = (deal: string) => ({ kind: "deal", deal, live: true, endedBy: 0 });
+  const items = [deal("a"), deal("b"), { kind: "cancel", deal: "a", live: false, endedBy: 3 }, { kind: "void", deal: "b", endedBy: 0 }];
+  const [a, b] = linked(items as Item[]);
+  assert.deepEqual([a.live, a.endedBy, b.live, b.endedBy], [false, 3, true, 0]);
+});
+
+test("a cursor that a program has damaged is refused", () => {
+  for (const cursor of ["", "undefined", "7.", "7.abc", -1, 1.5, NaN, null, {}]) {
+    assert.throws(() => new Progress(cursor as never), { code: "malformed" }, String(cursor));
+  }
+  assert.equal(new Progress(" 7.0123456789abcdef\n").cursor, "7.0123456789abcdef");
+});
+
+test("offices that all fail are dialled less and less often", (t) => {
+  t.mock.method(Math, "random", () => 1);
+  const rotation = new Rotation([{ address: "a" }, { address: "b" }], "ann");
+  const parting = { error: new SealedError("unavailable", "down"), served: false, advanced: false };
+  const waits = Array.from({ length: 12 }, () => rotation.leave(parting, 1000));
+  assert.deepEqual(waits, [0, 2000, 0, 4000, 0, 8000, 0, 16_000, 0, 30_000, 0, 30_000]);
+});

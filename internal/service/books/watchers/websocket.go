@@ -1,0 +1,115 @@
+package watchers
+
+// A page can open no socket, and cannot pin a key. So it opens a WebSocket on the office's port, and runs the usual TLS inside
+// that. Nothing else about its watch differs, and a proxy in between learns nothing. See journal/typescript-deals-and-inbox.md.
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// maxUpgradeBytes bounds the request for a WebSocket, with any cookies.
+const maxUpgradeBytes = 16 << 10
+
+// upgrader lets in every origin, since a page has nothing to show but a member's key.
+var upgrader = websocket.Upgrader{ReadBufferSize: 512, WriteBufferSize: 4 << 10, CheckOrigin: func(*http.Request) bool { return true }}
+
+// asksForWebSocket reports whether the first bytes of a connection are a page's request for a watch.
+func asksForWebSocket(first []byte) bool {
+	return bytes.HasPrefix(first, []byte("GET "+officeapi.WatchPath+" "))
+}
+
+// streamOf returns the stream on which a watcher's TLS runs, which is its connection or a WebSocket on that. It closes raw if it fails.
+func streamOf(ctx context.Context, raw net.Conn) (_ net.Conn, err error) {
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	defer func() {
+		if err != nil {
+			raw.Close()
+		}
+	}()
+	raw.SetDeadline(time.Now().Add(helloTimeout))
+	defer raw.SetDeadline(time.Time{})
+	peeked := &peekedConn{rewound{Conn: raw, unread: make([]byte, 1)}}
+	if _, err := io.ReadFull(raw, peeked.unread); err != nil {
+		return nil, err
+	}
+	if peeked.unread[0] != http.MethodGet[0] {
+		return peeked, nil
+	}
+	in := bufio.NewReader(io.LimitReader(peeked, maxUpgradeBytes))
+	request, err := http.ReadRequest(in)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := upgrader.Upgrade(&hijacked{ownDeadlines{raw}, bufio.NewReadWriter(in, bufio.NewWriter(raw))}, request, nil)
+	if err != nil {
+		io.WriteString(raw, "HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nContent-Length: 0\r\n\r\n")
+		return nil, err
+	}
+	return &tunnel{Conn: raw, socket: socket, message: http.NoBody}, nil
+}
+
+// A peekedConn is a rewound connection beneath which the limiter of connections can find its own.
+type peekedConn struct{ rewound }
+
+func (c *peekedConn) NetConn() net.Conn { return c.Conn }
+
+// hijacked gives the upgrader a connection whose request has been read. It drops the upgrader's own refusals.
+type hijacked struct {
+	conn     net.Conn
+	buffered *bufio.ReadWriter
+}
+
+func (h *hijacked) Hijack() (net.Conn, *bufio.ReadWriter, error) { return h.conn, h.buffered, nil }
+func (*hijacked) Header() http.Header                            { return make(http.Header) }
+func (*hijacked) Write(p []byte) (int, error)                    { return len(p), nil }
+func (*hijacked) WriteHeader(int)                                {}
+
+// ownDeadlines keeps the library from clearing the watcher's deadline, as it would before each write.
+type ownDeadlines struct{ net.Conn }
+
+func (ownDeadlines) SetWriteDeadline(time.Time) error { return nil }
+
+// A tunnel is the bytes of a WebSocket's messages, as one stream.
+type tunnel struct {
+	net.Conn // beneath the WebSocket
+	socket   *websocket.Conn
+	message  io.Reader // the one that is being read
+}
+
+func (t *tunnel) Read(p []byte) (int, error) {
+	for {
+		n, err := t.message.Read(p)
+		if !errors.Is(err, io.EOF) {
+			return n, err
+		}
+		t.message = http.NoBody
+		if n > 0 {
+			return n, nil
+		}
+		_, next, err := t.socket.NextReader()
+		if err != nil {
+			return 0, err
+		}
+		t.message = next
+	}
+}
+
+func (t *tunnel) Write(p []byte) (int, error) {
+	if err := t.socket.WriteMessage(websocket.BinaryMessage, p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (t *tunnel) NetConn() net.Conn { return t.Conn }
