@@ -18,8 +18,8 @@ type dealCommands struct {
 	Offer  dealOffer  `cmd:"" help:"Print a signed offer. It saves nothing."`
 	Accept dealAccept `cmd:"" help:"Save an offer of a deal or of its cancellation, and print the receipt."`
 	Cancel dealCancel `cmd:"" help:"Print a signed offer to cancel the deal that a trade accepted."`
-	Void   dealVoid   `cmd:"" help:"As the office, void the deal that a trade accepted, or a member's deals since a position, and print the receipts."`
-	Adjust dealAdjust `cmd:"" help:"As the office, bill deals for what their sellers' meters show, and print those that change."`
+	Void   dealVoid   `cmd:"" help:"As the member named settlement, void the deal that a trade accepted, or a member's deals since a position, and print the receipts."`
+	Adjust dealAdjust `cmd:"" help:"As the member named settlement, bill deals for what their sellers' meters show, and print those that change."`
 }
 
 type dealOffer struct {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -58,6 +59,10 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 		if !utf8.ValidString(arg) {
 			return nil, fmt.Errorf("%q is not valid UTF-8", arg)
 		}
+	}
+	// "help deal offer" means "deal offer --help".
+	if len(args) > 0 && args[0] == "help" {
+		args = slices.Concat(args[1:], []string{"--help"})
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
