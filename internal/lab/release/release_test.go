@@ -82,6 +82,7 @@ func TestThePackagesSaveAndReadATrade(t *testing.T) {
 		ls sealed_*/LICENSE {sealed_*,root/usr/share/doc/sealed}/licences/{go,uplot,github.com/cockroachdb/pebble/v2}/LICENSE
 		diff -r --exclude '*.go' "$CHECKOUT/docs" root/usr/share/doc/sealed/docs
 		diff -r sealed_*/docs root/usr/share/doc/sealed/docs
+		ls {sealed_*,root/usr/share/doc/sealed}/examples/{agent/trade.sh,agent/deal.py,market/invoice.py}
 		[[ $(dpkg-deb -f dist/sealed_*_$ARCH.deb Version) = $(bin/sealed --version | grep -oP '^sealed \K[0-9.]+')* ]]
 		for unit in root/usr/lib/systemd/system/{sealed@,sealed-agent}.service; do
 			test -f root$(grep -oP '^ExecStart=(.* exec )?\K\S+' $unit)
