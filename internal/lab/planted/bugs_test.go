@@ -136,9 +136,9 @@ var bugs = []bug{
 	{"a query carries its member's key", []edit{
 		{"internal/protocol/read/query.go", "type Query struct {", "type Query struct {\nMember [16]byte"},
 		{"internal/protocol/read/query.go", "q.Ephemeral.Code(c)", "q.Ephemeral.Code(c); c.Fixed(q.Member[:])"},
-		{"client/read.go", "return r.gateway.api.Read(", `key := r.member.Address().Sign
+		{"client/read.go", "request := &api.ReadRequest{Query: wire.Marshal(q),", `key := r.member.Address().Sign
 			copy(q.Member[:], key[:])
-			return r.gateway.api.Read(`},
+			request := &api.ReadRequest{Query: wire.Marshal(q),`},
 	}, []string{"P11: a node saw who a member is"}},
 }
 
