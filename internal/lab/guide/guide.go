@@ -28,7 +28,7 @@ func Commands(document string) (script string) {
 
 // Run runs a script in a folder, with bin on its path, and then stops what it has started. Only its ports are changed.
 func Run(t *testing.T, script, dir, bin string, limit time.Duration) error {
-	ports, release, err := devnet.ReservePorts(30)
+	ports, release, err := devnet.ReservePorts(52) // the manual's ports run from 7400 to 7451
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func Run(t *testing.T, script, dir, bin string, limit time.Duration) error {
 	defer out.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p); wait' EXIT`+"\nset -euxo pipefail\n"+script)
+	shell := exec.CommandContext(ctx, "bash", "-c", `trap 'kill $(jobs -p) || true; wait' EXIT`+"\nset -euxo pipefail\n"+script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, out, out
 	shell.Env = append(os.Environ(), "GOMAXPROCS=2", "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
