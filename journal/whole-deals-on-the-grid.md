@@ -63,3 +63,9 @@ Machines are ranked by how little they waited. A deal took 4.5 ms of CPU in the 
 
 **The office binds hearing.** With no watchers it took in about 13,000 deals a second on 4.5 cores, of which 63% went to reading and checking trades and 15% to SQLite.
 With 50,000 watchers it fell to about 3,300. Once it was behind, its watchers left for other offices, which were as far behind, and a third of its time went to their handshakes and to the collector.
+
+## The question of the second cluster, written before it
+
+Since the first, members leave a slow office only from a budget, an office hedges its reads and commits three times as fast, the reserve shrinks while acks straggle, the beat is shorter beside many gateways, receipts are short, and members leave a silent gateway at once.
+Each was shown in simulation or at 16 dealers, because 64 did not fit on the one machine. Does the office now keep up beside its watchers, what is left of the median, and what does a lost site cost at full size?
+The layout is the same. A few more machines are borrowed at first, and those that do least work in an 8 s trial are given back.
