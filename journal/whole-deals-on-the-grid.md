@@ -69,3 +69,77 @@ With 50,000 watchers it fell to about 3,300. Once it was behind, its watchers le
 Since the first, members leave a slow office only from a budget, an office hedges its reads and commits three times as fast, the reserve shrinks while acks straggle, the beat is shorter beside many gateways, receipts are short, and members leave a silent gateway at once.
 Each was shown in simulation or at 16 dealers, because 64 did not fit on the one machine. Does the office now keep up beside its watchers, what is left of the median, and what does a lost site cost at full size?
 The layout is the same. A few more machines are borrowed at first, and those that do least work in an 8 s trial are given back.
+
+## The second cluster
+
+It ran 7f6cb7b0 and took 215 core-hours. Of 142 machines, the 21 that lost most to their hosts in the trial were given back, so **these hosts were chosen, and better than the first cluster's.** The median machine still lost 11% in its worst 10 s of `crest`, and five lost half.
+There was no control on the same machines, so what is better than before is partly the hosts'. These are all its runs. Neither had a violation or a failed read, and **both missed their limits.**
+
+| Run | Saved | Median, ms | Worst p99, ms | The load's p99 of lateness, ms | Heard: median and worst p99 | Calls for a deal |
+|---|---|---|---|---|---|---|
+| [`crest`](reports/many-machines/seventeenth-crest.json) | All 1,301,154 | 1,114 | **4,915** | 2,196 | 17 s and **86 s** | 1.28 |
+| [`site_outage`](reports/many-machines/seventeenth-site-outage.json) | **1,663,287 of 1,700,706** | 3,228 | **Endless** | 30,838 | 41 s and **endless** | 1.69 |
+
+### Where the time of `crest` went
+
+The load took 70 s, and the last receipt came after 73. The last deal was heard over a minute later.
+
+| A deal's steps, in ms | Typical | 90% | 99% | Among the slowest 1% | Limit |
+|---|---|---|---|---|---|
+| The load is late | 1 | 4 | 2,196 | 1,888 | 0 |
+| The members sign and split | 2 | 6 | 118 | 67 | 1 |
+| From the first call to the last | 0 | 563 | 1,839 | 1,097 | 0 |
+| From the last call until its block is proposed | 779 | 1,346 | 1,800 | 859 | 120 |
+| From then to the receipt | 242 | 416 | 682 | 662 | 90 |
+| From then until it is heard | 15,854 | 59,509 | 84,756 | 24,164 | 160 |
+
+The limit for hearing adds the office's read through a gateway, which is two round trips between sites, and its commit.
+
+| A batch's phases, as means in ms | Half of the gateways | 90% | The last | Limit |
+|---|---|---|---|---|
+| From its beat until it is sent | 15 | 30 | 394 | 2 |
+| From then until a quorum has signed | 211 | 222 | 509 | 35 |
+| From its sending until a quorum has acknowledged | 501 | 528 | 1,104 | 65 |
+| From then to its block | 367 | 384 | 645 | 80 |
+
+| Percent of a machine's cores | Computing | In the kernel, mostly sending | On disk | Taken by the host | Waiting for others |
+|---|---|---|---|---|---|
+| A pool: the median machine | 40 | 33 | 2 | 6 | 20 |
+| at 90% | 32 | 26 | 1 | 28 | 13 |
+| the last | 36 | 27 | 0 | 34 | 3 |
+| A gateway: the median | 27 | 29 | 0 | 9 | 35 |
+| at 90% | 31 | 30 | 0 | 10 | 29 |
+| the last | 12 | 13 | 0 | 66 | 10 |
+| An office: the median | 58 | 19 | 0 | 7 | 16 |
+| the last | 32 | 14 | 0 | 44 | 10 |
+| The clients: the median | 29 | 13 | 0 | 9 | 50 |
+| at 90% | 25 | 14 | 0 | 28 | 34 |
+| the last | 31 | 15 | 0 | 35 | 18 |
+
+A deal took 4.6 ms of CPU in the dealers, 3.1 in the standbys, 1.4 in the gateways, 0.3 in each office and 5.9 in the clients. That is **9.5 ms** for the nodes, the gateways and one office, against a target of 3.
+
+- **Batches no longer wait to be sent,** at 15 ms where it was 305, and refusals as overloaded fell from 131,000 to 1,200. The three phases at the dealers did not move. They are the same at nearly every gateway, so they are not one machine's fault.
+- **The tail is the load's.** Half of the slowest 1% came from one late machine, and a fifth from the one that holds the busiest member, who makes 1,600 deals a second.
+- **The handover costs about 18 s of a median of 1.7 s.** Ordering paused for 582 ms, and 87,000 members were each refused once.
+- **The watchers now stay,** and an office on a good host held about 18,000 deals a second beside 50,000 of them. So it slowly fell behind, by 6 s at the end. The one that lost 44% of its cores held about 8,000, and set the p99.
+
+### A lost site
+
+| Seconds | What happened | Median, ms | p99 |
+|---|---|---|---|
+| 0 to 19 | Before the cut | 600 to 850 | 1 s at first, and up to 10 s once some of the load was late |
+| 20 to 55 | One site of four is cut off | 2,000 to 3,500 | 8 to 12 s, and then over 50 s |
+| 55 to 90 | It has returned | 1,800, rising to 11,000 | Endless |
+
+**The return costs more than the loss.** Blocks came up to 3.6 s apart, and saving came in bursts until the load ended. While the site was away the ledger saved 18,900 a second, and in the next 35 s only 13,500. During the run a healthy dealer spent 200 ms on each batch's spares.
+Dealers sent 217 KB for a deal, against 94 in `crest`. One gateway came to its limit of open files, and the largest took 2.5 GB, against a limit of 2.
+
+All of the slowest 1% of the saved deals came from the process with the busiest member, which ran up to 37 s late. The 37,419 unsaved deals got no answer within the drain, and are probably that member's too, though I did not look.
+The lost office's watchers heard again after 183 s, against 75, since the other three offices were behind already.
+
+## What stands in the way
+
+1. **The three phases at the dealers take 870 ms, against 145.** No tail can be under 1 s until the median is.
+2. **A pool's machine is three quarters full in calm,** and nearly half of that is the kernel and the tunnel. So spares, a handover or catching up each push it over.
+3. **Eight cores are too few for an office** that takes in every deal and serves 50,000 watchers.
+4. **Catching up does not yield to saving.**
