@@ -13,6 +13,7 @@ import (
 	"time"
 	_ "time/tzdata" // for machines that have no zone files
 
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/ops/settle"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/office"
@@ -115,6 +116,9 @@ func (c *statementCommand) Run(ctx context.Context) error {
 		summary, err := print(ctx, o, p)
 		if summary != nil {
 			c.report(os.Stderr, summary, err == nil)
+		}
+		if errors.Is(err, code.NotAuthorized) && c.Member == "" {
+			return fmt.Errorf("%w; to ask for that, give its name as --member", err)
 		}
 		return err
 	})
