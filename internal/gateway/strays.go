@@ -19,6 +19,9 @@ const (
 	strayBurst = 64
 	// strayAge leaves room for an hour's backlog to drain behind the trades of a peak. Dealers have just written those hours' tables.
 	strayAge = 3 * time.Hour
+	// strayPart is the part of a rationed window in which strays may wait, one for each member. They wait in places that other trades
+	// need. But one member's backlog is enough for rations, and must not shut out everybody else's strays.
+	strayPart = 8
 	// longLedger is the count of trades from which the index, at 3 GB, may have outgrown a dealer's memory.
 	longLedger = 1 << 27
 )
@@ -33,7 +36,12 @@ func (g *gateway) paceStray(ctx context.Context, id share.ID) error {
 	if tip == nil || tip.Header.End() < l.longFrom.Load() || !isStray(id, time.Now()) {
 		return nil
 	}
-	if l.trades.Rationed() { // it would wait in a place that another trade needs
+	v := ctx.Value(visitKey{}).(*visit)
+	places := int64(v.places)
+	own, all := v.member.straying.Add(places)-places, l.straying.Add(places)-places
+	defer v.member.straying.Add(-places)
+	defer l.straying.Add(-places)
+	if l.trades.Rationed() && (own > 0 || all > int64(l.trades.Places()/strayPart)) {
 		return l.dealersBusy(ctx, savingStray)
 	}
 	done, err := l.send(ctx, savingStray, 1)

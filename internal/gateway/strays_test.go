@@ -4,13 +4,16 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/gateway/admission"
 	"tidewater.example/sealed/internal/protocol/genesis"
 )
 
@@ -94,6 +97,65 @@ func TestStraysWaitOnlyOnALongLedger(t *testing.T) {
 		g.limiters.longFrom.Store(1)
 		if took := saveInTurn("long"); took < 3*time.Second {
 			t.Errorf("on a long ledger they took %v", took)
+		}
+	})
+}
+
+// One busy member is enough to have trades rationed: see TestOneMembersBacklogShutsOutNoQuietMember.
+func TestAQuietMembersStrayIsNotRefusedForAnothersBacklog(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.trade(0)
+		g := r.withGateways(20)
+		g.limiters.longFrom.Store(1)
+		stray := r.split(r.draftUnder(1, "order 1"))
+		synctest.Wait() // until time passes, the gateway does not end the rations
+		g.limiters.trades.Ration(true)
+		r.must(r.submitter(1, 1)(r.ctx, stray))
+	})
+}
+
+// The budget is spent here, so each stray that is let in stays.
+func TestStraysWaitInLittleOfARationedWindow(t *testing.T) {
+	const window = 4 * strayPart
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.trade(0)
+		g := r.withGateways(straysPerSecond) // one a second
+		l := g.limiters
+		l.longFrom.Store(1)
+		l.strays.SetLimit(1)
+		l.strays.AllowN(time.Now(), int(l.strays.Tokens()))
+		synctest.Wait() // until time passes, the gateway does not resize its window again
+		l.trades.Apply(admission.Decision{Room: window, Full: true})
+		ctx, cancel := context.WithCancel(r.ctx)
+		var calls sync.WaitGroup
+		var refused atomic.Int64
+		waitingOf := func(members ...*account) int {
+			refused.Store(0)
+			for _, member := range members {
+				visiting := context.WithValue(ctx, visitKey{}, &visit{member: member, places: 1})
+				calls.Go(func() {
+					if g.paceStray(visiting, bornAt(share.Undated)) != nil {
+						refused.Add(1)
+					}
+				})
+				synctest.Wait()
+			}
+			return len(members) - int(refused.Load())
+		}
+		if waiting := waitingOf(slices.Repeat([]*account{new(account)}, window)...); waiting != 1 {
+			t.Errorf("%d of one member's strays wait", waiting)
+		}
+		var quiet []*account
+		for range window {
+			quiet = append(quiet, new(account))
+		}
+		if waiting := waitingOf(quiet...); waiting != window/strayPart {
+			t.Errorf("%d other members' strays wait, in a window of %d", waiting, window)
+		}
+		cancel()
+		calls.Wait()
+		if left := l.straying.Load(); left != 0 {
+			t.Errorf("%d places are still counted", left)
 		}
 	})
 }
