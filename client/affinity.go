@@ -16,8 +16,6 @@ const (
 	leaveAbove = 2 * slowWeight
 	// minStay bounds the handshakes of a Ledger for which every gateway is slow.
 	minStay = time.Minute
-	// awayFor is the least time between two trials of a gateway that was left for its silence.
-	awayFor = minStay / 2
 
 	// spreadAbove is how many calls of one duty a Ledger has in flight before it uses all
 	// gateways. A controller that sends a hundred trades a second gets there.
@@ -34,7 +32,7 @@ const (
 // one call goes first to another gateway, as a fallback, and the Ledger stays there if that serves it. A full gateway declines the dial.
 //
 // A gateway that is silent is left at once, for the one that has served the call. Trials then go to the
-// silent one until it serves again, so that members are spread evenly after an outage as before it.
+// silent one until it serves again, so that members are spread evenly after an outage as before it. See absence.
 type affinity struct {
 	mu     sync.Mutex
 	origin uint64         // ranks form a ring, which is read upwards from here
@@ -44,8 +42,7 @@ type affinity struct {
 	untried uint64    // where on the ring the next trial's gateway is sought
 	tried   time.Time // when the last trial began
 
-	home     *gateway  // was left for its silence, or nil
-	returnAt time.Time // when it is due a trial
+	absence
 }
 
 // A grudge is what a gateway has earned in one step of the trades, which promptness in another does not make up for.
@@ -99,9 +96,9 @@ func (r *race) judge(now time.Time) {
 		r.move(r.own, first.rank, now)
 	case r.trial && first == a.home: // its silence says nothing of the Ledger's own gateway
 	case r.refuge != nil && first == r.own:
-		home := cmp.Or(a.home, first)
+		home, stayed := cmp.Or(a.home, first), now.Sub(a.moved)
 		r.move(first, r.refuge.rank, now)
-		a.home, a.returnAt = home, now.Add(r.ledger.budget.jittered(awayFor))
+		a.leave(home, stayed, now, r.ledger.budget.jittered)
 	case slowAfter == 0:
 	case now.Sub(r.began) <= slowAfter:
 		g.score = max(g.score-1, 0)
@@ -149,7 +146,7 @@ func (r *race) holdTrial() {
 	defer a.mu.Unlock()
 	home := slices.IndexFunc(r.lanes, func(l lane) bool { return l.gateway == a.home })
 	if home > 0 && r.slowAfter() > 0 && !r.began.Before(a.returnAt) {
-		a.returnAt = r.began.Add(r.ledger.budget.jittered(awayFor))
+		a.tryHome(r.began, r.ledger.budget.jittered)
 		r.tryFirst(home)
 		return
 	}

@@ -39,6 +39,12 @@ func (g *pingedGateway) set(pong, answer time.Duration) {
 	g.pong, g.answer = pong, answer
 }
 
+func (g *pingedGateway) forgetPing() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pingedAt = time.Time{}
+}
+
 func (g *pingedGateway) tried() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -189,4 +195,55 @@ func TestEscapesComeFromABudget(t *testing.T) {
 	if heard, late := attempts(roundTrip), attempts(400*time.Millisecond); heard != 100 || late <= 100 || late > 108 {
 		t.Errorf("100 trades were sent %d times, and %d times when pings were answered late", heard, late)
 	}
+}
+
+// Each gateway here is silent or not as suits it, and holds up every trade that it can.
+func TestASilenceDoesNotBindAMemberToABadGateway(t *testing.T) {
+	const pause, trades, justInTime = 10 * time.Second, 1000, 510 * time.Millisecond
+	type conduct struct{ pong, answer time.Duration }
+	silent, holding, slow := conduct{time.Hour, time.Hour}, conduct{roundTrip, time.Hour}, conduct{roundTrip, justInTime}
+	for name, conducts := range map[string]func(attempt int) conduct{
+		"slow":                       func(int) conduct { return slow },
+		"silent once, then slow":     func(n int) conduct { return []conduct{silent, slow}[min(n, 1)] },
+		"silent once, then holding":  func(n int) conduct { return []conduct{silent, holding}[min(n, 1)] },
+		"slow, and silent in time":   func(n int) conduct { return []conduct{silent, slow, slow, slow, slow, slow}[n%6] },
+		"silent after each comeback": func(n int) conduct { return []conduct{silent, {roundTrip, usual}}[n%2] },
+		"silent":                     func(int) conduct { return silent },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				m, gateways := pingingMember(4)
+				delayed := 0
+				for i := range 2 * trades {
+					next := conducts(gateways[0].tried())
+					gateways[0].set(next.pong, next.answer)
+					gateways[0].forgetPing()
+					if wait := tradeEvery(t, m, pause, 1)[0]; wait > usual && i >= trades {
+						delayed++
+					}
+				}
+				if delayed > trades/50 {
+					t.Errorf("after three hours, the gateway still delayed %d of %d trades", delayed, trades)
+				}
+			})
+		})
+	}
+}
+
+func TestAGatewayThatIsOftenDownForAMomentHasItsMemberBackEachTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		m, gateways := pingingMember(4)
+		for outage := range 20 {
+			gateways[0].set(time.Hour, time.Hour)
+			gateways[0].forgetPing()
+			tradeEvery(t, m, 10*time.Second, 6)
+			gateways[0].set(roundTrip, usual)
+			tradeEvery(t, m, 10*time.Second, 5)
+			before := gateways[0].tried()
+			tradeEvery(t, m, 15*time.Minute, 10)
+			if got := gateways[0].tried() - before; got != 10 {
+				t.Fatalf("a minute after outage %d, the member's own gateway got %d of 10 trades", outage, got)
+			}
+		}
+	})
 }

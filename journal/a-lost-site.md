@@ -37,7 +37,7 @@ A gateway is silent if it leaves a ping or a dial unanswered for one and a half 
 - Escapes have a budget of their own, of three tokens, which come back if the first gateway stays silent until another has served the call. Hedges that a slow ledger wasted so hold nobody at a dead gateway.
 - The wait does not grow from one silent gateway to the next. An unanswered dial has cost nobody anything.
 - The dial is still a fallback, but of a second kind. Late trades do not delay its handshake, because they silence no gateway. A gateway that is short of CPU, or is refusing trades, treats it as any fallback.
-- The member then keeps to the gateway that served it, with no further handshake. Every 30 to 45 s one trade is a trial of the one that it left. Without that, gateways that had been down would stay empty.
+- The member then keeps to the gateway that served it, with no further handshake. Every 30 to 45 s one trade is a trial of the one that it left. Without that, gateways that had been down would stay empty. Liars [made use of that](bugs/1261-one-silence-bound-a-member-to-a-gateway.md), so trials now grow rarer.
 
 ## What real processes added
 
