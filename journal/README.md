@@ -222,6 +222,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [testing-the-upgrade](testing-the-upgrade.md) | An independent tester's upgrade by the guides and back, races between the two clients, and whether the lab's figures for deals are honest. |
 | [testing-the-deposit](testing-the-deposit.md) | What an independent tester broke in salvage and in a ledger that follows another: three bugs, and what held there and in short receipts. |
 | [testing-the-audit-key](testing-the-audit-key.md) | What an independent tester broke in the audit key and in the gateway's admission: five bugs, and what held. |
+| [testing-the-speed-work](testing-the-speed-work.md) | Attempts on the index's look-ahead, the lists, silent gateways and the office's intake: two bugs, and what held. |
 | [testing-the-push](testing-the-push.md) | Attempts to make a watcher miss, repeat or misjudge a deal: ten bugs, and what held. |
 | [testing-invoices](testing-invoices.md) | Attempts to get a wrong invoice through kills, restores, readings and replaced keys: four bugs, and what held. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |

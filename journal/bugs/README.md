@@ -707,3 +707,5 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1200](1200-an-offer-was-billed-on-two-ledgers.md) | A repeated offer was billed on a lost ledger and on the one that follows it | fixed |
 | [1201](1201-salvage-ignored-the-signing-record.md) | Salvage called a history whole that its own dealers had voted beyond | fixed |
 | [1202](1202-salvage-believed-a-forged-branch.md) | Salvage believed a branch that retired keys had forged | fixed |
+| [1260](1260-one-members-backlog-shut-out-keys-with-no-time.md) | On a long ledger, one member's backlog shut out everybody's keys with no time | fixed |
+| [1261](1261-one-silence-bound-a-member-to-a-gateway.md) | One silence bound a member to a bad gateway for ever | fixed |

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
@@ -98,4 +101,44 @@ func TestAFewEarlyIDsSendNoOthersOfTheirBirthToTheDisk(t *testing.T) {
 		wantPositions(t, s.ids, all, early)
 		must(t, s.Close())
 	}
+}
+
+// Repeats come at any moment of a checkpoint, a survey or a look ahead, in tables that mix new, old, early and undated IDs.
+func TestNoRepeatSlipsBetweenSearchesAndCheckpoints(t *testing.T) {
+	const blocks, perBlock, searchers = 60, 50, 2
+	small := tiny
+	small.tableBytes = perBlock * idBytes * largeShare // so that some tables count as large, and leave undated IDs out
+	s, err := open(disktest.NewMem(), "/store", small)
+	must(t, err)
+	defer s.Close()
+	all := make([]share.ID, blocks*perBlock)
+	author{make: func(id *share.ID, n int) {
+		now := 220_000_000 + n/200
+		born(id, []int{now, now, now - n%7, now + 3, share.Undated}[n%5])
+	}}.fill(newRandom(1), all, 0)
+	around := func(block int) (from, to int) { return max(block-3, 0) * perBlock, min(block+3, blocks) * perBlock }
+
+	var background, checkpoint errgroup.Group
+	checkpoint.SetLimit(1)
+	for block := range blocks {
+		from, to := around(block)
+		for range searchers {
+			background.Go(func() error { return s.ids.lookAhead(all[from:to]) })
+		}
+		if block%2 == 0 {
+			must(t, background.Wait())
+		}
+		saved := (block + 1) * perBlock
+		s.ids.add(all[saved-perBlock:saved], uint64(saved-perBlock+1))
+		checkpoint.Go(func() error { return s.ids.retire(s.ids.cold()) })
+		for i, position := range positionsIn(t, s.ids, all[from:to]) {
+			if n := from + i; n < saved && position != uint64(n+1) || n >= saved && position != 0 {
+				t.Errorf("with %d saved, ID %d is at %d", saved, n, position)
+				break
+			}
+		}
+	}
+	must(t, errors.Join(background.Wait(), checkpoint.Wait()))
+	moveToIndex(t, s.ids)
+	wantPositions(t, s.ids, all, len(all))
 }
