@@ -58,16 +58,16 @@ func (t *table) parseAmount(r row, mark DecimalMark) (int64, error) {
 	return int64(math.Round(wh)), nil
 }
 
-// chooseMark decides for a file in which every mark has three digits after it, as in 1.250. It does so only if the separator
-// and the unit agree. Spreadsheets that separate by semicolons have a decimal comma, and three decimals suit kWh but not Wh.
+// chooseMark decides for a file in which every mark has three digits after it, as in 1.250. It takes kWh to have three decimals
+// if the separator agrees: spreadsheets that separate by semicolons have a decimal comma. It never guesses that a mark groups
+// thousands, since a meter may well give 850.000 Wh.
 func (t *table) chooseMark(r row) (DecimalMark, error) {
-	bySeparator := map[rune]DecimalMark{',': Point, ';': Comma}[t.separator]
-	byUnit := Point
-	if strings.Contains(r.amount, ",") == (t.unit == kilowattHours) {
-		byUnit = Comma
+	written := Point
+	if strings.Contains(r.amount, ",") {
+		written = Comma
 	}
-	if bySeparator != byUnit {
+	if t.unit != kilowattHours || written != map[rune]DecimalMark{',': Point, ';': Comma}[t.separator] {
 		return "", fmt.Errorf("line %d: in %q the mark may begin a fraction or group thousands; say which with --decimal point or --decimal comma", r.line, r.amount)
 	}
-	return byUnit, nil
+	return written, nil
 }

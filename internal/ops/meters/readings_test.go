@@ -47,7 +47,8 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 		"serial":     "member;start;delivered_wh\n007;46539,5;600\nelm;46551,5729166667;1\u00a0255\n",
 		"sent twice": "member,start,delivered_wh\n007,2027-06-01 12:00,600\nelm,2027-06-13 13:45,1255\n007,2027-06-01T10:00Z,600\n",
 	} {
-		got, err := Parse([]byte(file), Format{Interval: 15 * time.Minute, Zone: berlin})
+		decimal := map[string]DecimalMark{"American": Point, "grouped": Comma}[name] // their Wh could have three decimals
+		got, err := Parse([]byte(file), Format{Interval: 15 * time.Minute, Zone: berlin, Decimal: decimal})
 		if err != nil || summary(got) != want {
 			t.Errorf("%s: %s, %v", name, summary(got), err)
 		}
@@ -85,6 +86,8 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 		"member,start,end,delivered_wh\n" + noon + "2027-06-01 12:00,5":     "not after its start",
 		"member,start,end,delivered_wh\n" + noon + "2027-06-01 13:00,5":     "--interval is 15m",
 		"member;start;delivered_kwh\nelm;2027-06-01 12:00;1.255":            "--decimal",
+		"member;start;delivered_wh\nelm;2027-06-01 12:00;850.000":           "--decimal",
+		header + noon + `"850,000"`:                                         "--decimal",
 	} {
 		got, err := Parse([]byte(file), Format{Interval: 15 * time.Minute, Zone: berlin})
 		if !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), says) {
@@ -95,6 +98,9 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 		if _, err := Parse([]byte(header+noon+"5"), f); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("without %s: %v", says, err)
 		}
+	}
+	if got, err := Parse([]byte("member,start,delivered_kwh\n"+noon+"1.255"), Format{Interval: time.Hour, Zone: time.UTC}); summary(got) != "elm 06-01T12:00 60 1255" {
+		t.Errorf("kWh with three decimals: %s, %v", summary(got), err)
 	}
 	got, err := Parse([]byte(header+"elm,01/06/2027 12:00,1.255"), Format{time.Hour, time.UTC, Comma, MonthFirst})
 	if err != nil || summary(got) != "elm 01-06T12:00 60 1255" {
