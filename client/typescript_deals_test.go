@@ -124,6 +124,8 @@ func TestTypeScriptAndGoMakeOneOfferUnderAKey(t *testing.T) {
 	timed := terms
 	timed.Expires = time.Now().Add(2 * time.Hour).Truncate(time.Second).UTC()
 	refuses(code.TooEarly, dated(time.Hour), timed)
+	timed.Expires = time.Unix(1<<32, 0).UTC()
+	refuses(code.Malformed, key, timed)
 	refuses(code.ExpiredOffer, dated(-time.Hour), terms)
 	refuses(code.Malformed, key, saleOf("bob", "eve", 1))
 	refuses(code.UnknownMember, key, saleOf("ann", "nobody", 1))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -36,6 +37,9 @@ func Propose(ctx context.Context, m *client.Member, terms Terms) (*Offer, error)
 
 // proposeDeal is Propose for terms that have their Nonce.
 func proposeDeal(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, err error) {
+	if terms.Expires.Unix() > math.MaxUint32 {
+		return nil, client.ErrMalformed.Errorf("a deal's ID holds no expiry after February 2106, so this offer would pass for lapsed while it is open; give an earlier one")
+	}
 	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
 	terms.Expires, err = expiry(ctx, m, terms.Expires)
 	if err != nil {

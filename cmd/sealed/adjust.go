@@ -73,6 +73,11 @@ func (c *dealAdjust) Run(ctx context.Context) error {
 		verb := map[bool]string{false: "Adjusted", true: "To adjust"}[c.DryRun]
 		fmt.Fprintf(os.Stderr, "%s: %d. Deals that had the right amount: %d. Deals of these members that lack a reading, and keep their amount: %d.\n",
 			verb, len(report.Changed), report.Standing, report.Unmetered)
+		if len(report.Changed)+report.Standing == 0 {
+			from, to := readings.Span()
+			fmt.Fprintf(os.Stderr, "These readings cover no deal. They were read as going from %s to %s; if that is wrong, check the file's times, --dates and --zone.\n",
+				from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
+		}
 		return nil
 	})
 }

@@ -42,6 +42,7 @@ export class Deals {
     const ripe = (parsed.ripensMs ?? 0) <= this.proofs.clock.now();
     ensure(ripe, "too_early", "the key is dated over ten minutes after this machine's time; date a key by when its offer is made");
     const deadline = expires === undefined ? this.#defaultExpiry(key) : expiryOf(expires);
+    ensure(deadline.getTime() < 1000 * 2 ** 32, "malformed", "a deal's ID holds no expiry after February 2106; give an earlier one");
     const terms = checkedTerms({ ...chosen, expires: deadline, nonce: "00".repeat(12) });
     const maker = await this.headers.nameOf(this.keys.address, rest);
     terms.nonce = hex(H("offer-nonce", this.proofs.verifier.ledger, text(maker), utf8(key)).subarray(0, 12));
