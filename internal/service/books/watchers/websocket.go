@@ -18,8 +18,15 @@ import (
 	"tidewater.example/sealed/internal/net/officeapi"
 )
 
-// maxUpgradeBytes bounds the request for a WebSocket, with any cookies.
-const maxUpgradeBytes = 16 << 10
+const (
+	// maxUpgradeBytes bounds the request for a WebSocket, with any cookies.
+	maxUpgradeBytes = 16 << 10
+	// The limits on a handshake count only what a WebSocket carries, and its pings and empty frames carry nothing. So it may
+	// take firstCredit bytes, and creditPerByte more for each that it carries. That pays even for a frame around every byte.
+	firstCredit, creditPerByte = 4 << 10, 8
+)
+
+var errIdleFrames = errors.New("the WebSocket sends frames that carry nothing")
 
 // upgrader lets in every origin, since a page has nothing to show but a member's key.
 var upgrader = websocket.Upgrader{ReadBufferSize: 512, WriteBufferSize: 4 << 10, CheckOrigin: func(*http.Request) bool { return true }}
@@ -51,12 +58,13 @@ func streamOf(ctx context.Context, raw net.Conn) (_ net.Conn, err error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := upgrader.Upgrade(&hijacked{ownDeadlines{raw}, bufio.NewReadWriter(in, bufio.NewWriter(raw))}, request, nil)
+	t := &tunnel{Conn: raw, message: http.NoBody, credit: firstCredit}
+	t.socket, err = upgrader.Upgrade(&hijacked{beneath{raw, &t.credit}, bufio.NewReadWriter(in, bufio.NewWriter(raw))}, request, nil)
 	if err != nil {
 		io.WriteString(raw, "HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nContent-Length: 0\r\n\r\n")
 		return nil, err
 	}
-	return &tunnel{Conn: raw, socket: socket, message: http.NoBody}, nil
+	return t, nil
 }
 
 // A peekedConn is a rewound connection beneath which the limiter of connections can find its own.
@@ -75,21 +83,36 @@ func (*hijacked) Header() http.Header                            { return make(h
 func (*hijacked) Write(p []byte) (int, error)                    { return len(p), nil }
 func (*hijacked) WriteHeader(int)                                {}
 
-// ownDeadlines keeps the library from clearing the watcher's deadline, as it would before each write.
-type ownDeadlines struct{ net.Conn }
+// beneath is the connection as the library has it. What it reads is charged to a tunnel's credit.
+type beneath struct {
+	net.Conn
+	credit *int
+}
 
-func (ownDeadlines) SetWriteDeadline(time.Time) error { return nil }
+func (b beneath) Read(p []byte) (int, error) {
+	if *b.credit <= 0 {
+		return 0, errIdleFrames
+	}
+	n, err := b.Conn.Read(p)
+	*b.credit -= n
+	return n, err
+}
+
+// SetWriteDeadline keeps the library from clearing the watcher's deadline, as it would before each write.
+func (beneath) SetWriteDeadline(time.Time) error { return nil }
 
 // A tunnel is the bytes of a WebSocket's messages, as one stream.
 type tunnel struct {
 	net.Conn // beneath the WebSocket
 	socket   *websocket.Conn
 	message  io.Reader // the one that is being read
+	credit   int       // the bytes that may yet be read from Conn
 }
 
 func (t *tunnel) Read(p []byte) (int, error) {
 	for {
 		n, err := t.message.Read(p)
+		t.credit += creditPerByte * n
 		if !errors.Is(err, io.EOF) {
 			return n, err
 		}

@@ -2,6 +2,7 @@ package watchers
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -72,4 +73,40 @@ func TestARequestThatOpensNoWebSocketIsClosed(t *testing.T) {
 		}
 	}
 	o.eventually("all have left", func() bool { return o.pool.Watchers() == 0 })
+}
+
+// openTunnel returns both ends of a WebSocket in memory. The page's end is the bare connection, whose answers are dropped.
+func openTunnel(t *testing.T) (page, stream net.Conn) {
+	page, raw := net.Pipe()
+	t.Cleanup(func() { page.Close() })
+	go io.Copy(io.Discard, page)
+	go io.WriteString(page, "GET "+officeapi.WatchPath+" HTTP/1.1\r\nHost: office\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+	stream, err := streamOf(t.Context(), raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return page, stream
+}
+
+func TestAWebSocketTakesFewFramesThatCarryNothing(t *testing.T) {
+	const mask, frames = "\x00\x00\x00\x00", 2000
+	ping, empty, oneByte := "\x89\x80"+mask, "\x82\x80"+mask, "\x82\x81"+mask+"a"
+	memberPing := "\x82\xab" + mask + strings.Repeat("a", 43)
+	for name, c := range map[string]struct {
+		each    string
+		carried int
+		want    error
+	}{
+		"pings":               {ping, 0, errIdleFrames},
+		"empty messages":      {empty, 0, errIdleFrames},
+		"a byte to a message": {oneByte, frames, nil},
+		"a proxy that pings":  {strings.Repeat(ping, 6) + memberPing, 43 * frames, nil},
+	} {
+		page, stream := openTunnel(t)
+		go io.WriteString(page, strings.Repeat(c.each, frames)+oneByte)
+		if _, err := io.ReadFull(stream, make([]byte, c.carried+1)); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
