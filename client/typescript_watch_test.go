@@ -230,6 +230,16 @@ func TestTypeScriptTakesNoForgedWatch(t *testing.T) {
 	}
 }
 
+func TestTypeScriptCountsADealOnceThoughTheOfficeHidesTheRepeat(t *testing.T) {
+	g, ts := scriptedMarket(t)
+	first := g.accept(g.propose())
+	g.accept(g.propose())
+	g.accept(first, nil)
+	r := g.records() // none of which says that it repeats another
+	w := ts.watch(task{Profile: g.install(bob)}, g.scriptedOffice(0, func(w *officeapi.Watch) frames { return slices.Concat(r[w.After:]...) }))
+	w.hears(3, "1 deal live", "2 deal live", "3 deal repeats 1")
+}
+
 func TestTypeScriptLeavesAnOfficeThatFailsAndMissesNothing(t *testing.T) {
 	g, ts := scriptedMarket(t)
 	g.Trade(3, 100)

@@ -36,6 +36,28 @@ export function linked(items: Item[]): Item[] {
   );
 }
 
+/** The deals that a watch has given, for as long as another trade could accept them. So an office cannot pass a repeat off as live. */
+export class Accepted {
+  readonly #first = new Map<string, { position: number; expires: Date }>();
+  #sweepAt = 0;
+
+  /** Returns an item that is marked as a repeat if it is one. Only a returned item can come before those that have been given. */
+  mark(item: Item): Item {
+    if (item.kind !== "deal" || item.returned) return item;
+    const first = this.#first.get(item.deal);
+    if (first) return { ...item, live: false, repeats: item.repeats || first.position };
+    if (this.#first.size >= this.#sweepAt) this.#forgetExpired(item.time);
+    this.#first.set(item.deal, { position: item.position, expires: item.terms.expires });
+    return item;
+  }
+
+  /** The time is a block's, and so is proven. */
+  #forgetExpired(time: Date) {
+    for (const [deal, { expires }] of this.#first) if (expires <= time) this.#first.delete(deal);
+    this.#sweepAt = 2 * this.#first.size;
+  }
+}
+
 export class Progress {
   /** The member has had all its trades up to here, by an office's word. */
   position: number;

@@ -7,7 +7,7 @@ import type { Headers } from "./headers.js";
 import type { Keys } from "./keys.js";
 import type { Office } from "./offices.js";
 import { type Pipe, webSocket } from "./pipe.js";
-import { type Item, itemOf, type Progress } from "./progress.js";
+import { type Accepted, type Item, itemOf, type Progress } from "./progress.js";
 import type { Proofs } from "./proofs.js";
 import type { PushReader, Shared } from "./pushed.js";
 import type { RosterView } from "./rosterview.js";
@@ -34,6 +34,7 @@ export interface Watcher {
 /** What all the sessions of one watch share. */
 export interface Following {
   progress: Progress;
+  accepted: Accepted;
   expected: Expected;
   reader: PushReader;
   readExpired: boolean;
@@ -158,7 +159,7 @@ export class Session {
   }
 
   async #takeRecord(record: Pushed, burst: Burst) {
-    const { progress, reader, readExpired } = this.watch;
+    const { progress, accepted, reader, readExpired } = this.watch;
     const proved = record.proof.length > 0;
     if (record.returned || record.amended) {
       const visit = `${record.position} ${record.amended} ${record.endedBy > 0}`;
@@ -169,7 +170,7 @@ export class Session {
     ensure(proved || readExpired, "bad_inbox", `the office sends position ${record.position} with no proof`);
     const rest = this.#within(PING_EVERY_MS + PONG_TIMEOUT_MS);
     const item = itemOf(record, await (proved ? reader.open(record, this.#shared, rest) : reader.rebuild(record, rest)));
-    if (progress.admit(item)) burst.items.push(item);
+    if (progress.admit(item)) burst.items.push(accepted.mark(item));
   }
 }
 

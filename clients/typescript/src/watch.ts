@@ -5,7 +5,7 @@ import { Expected } from "./expected.js";
 import { PONG_TIMEOUT_MS } from "./frames.js";
 import type { Offer } from "./offer.js";
 import { type Office, type Parting, Rotation, spreadOf } from "./offices.js";
-import { type Item, linked, Progress } from "./progress.js";
+import { Accepted, type Item, linked, Progress } from "./progress.js";
 import { type Burst, type Following, isStale, Session, type Watcher } from "./session.js";
 import { ensure, hex, SealedError } from "./wire.js";
 
@@ -59,7 +59,7 @@ export class Watch implements AsyncIterable<News> {
     ensure(Array.isArray(offices) && offices.length > 0, "bad_config", "offices: is missing; give at least one");
     this.#offices = [...offices];
     const [progress, expected] = [new Progress(cursor), new Expected(member.proofs.clock)];
-    this.#following = { progress, expected, reader: member.newReader(), readExpired, signal };
+    this.#following = { progress, accepted: new Accepted(), expected, reader: member.newReader(), readExpired, signal };
   }
 
   /** Has news come as soon as its time can reach a deadline, such as an offer's. An idle ledger may otherwise never get that far. */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Rotation } from "../src/offices.js";
 import { webSocket } from "../src/pipe.js";
-import { type Item, linked, Progress } from "../src/progress.js";
+import { Accepted, type Item, linked, Progress } from "../src/progress.js";
 import { SealedError } from "../src/wire.js";
 
 test("a WebSocket that outruns its reader is closed, and what it had brought is still read", async () => {
@@ -28,6 +28,20 @@ test("a deal is not live beside the item that ends it", () => {
   const items = [deal("a"), deal("b"), { kind: "cancel", deal: "a", live: false, endedBy: 3 }, { kind: "void", deal: "b", endedBy: 0 }];
   const [a, b] = linked(items as Item[]);
   assert.deepEqual([a.live, a.endedBy, b.live, b.endedBy], [false, 3, true, 0]);
+});
+
+test("a deal is remembered until a later one's block shows that it has expired", () => {
+  const accepted = new Accepted();
+  const mark = (position: number, deal: string, expires: number, returned = false) => {
+    const item = { kind: "deal", deal, position, time: new Date(position), terms: { expires: new Date(expires) }, returned };
+    const { live, repeats } = accepted.mark({ ...item, live: true, repeats: 0 } as Item);
+    return [live, repeats];
+  };
+  mark(1, "long", 1000);
+  for (let position = 2; position < 100; position++) mark(position, `short ${position}`, position + 1);
+  assert.deepEqual(mark(100, "long", 1000), [false, 1]);
+  assert.deepEqual(mark(1, "long", 1000, true), [true, 0]);
+  assert.deepEqual(mark(101, "short 2", 3), [true, 0]); // forgotten, since a real one would have been refused as expired
 });
 
 test("a cursor that a program has damaged is refused", () => {
