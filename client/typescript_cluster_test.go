@@ -21,6 +21,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -30,13 +31,26 @@ import (
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
+// buildSealed links the command for all the tests. It stays among the client's built files, where Go links it again only if it has changed.
+var buildSealed = sync.OnceValues(func() (string, error) {
+	program, err := filepath.Abs(typescriptDir + "/dist/sealed")
+	if err != nil {
+		return "", err
+	}
+	if out, err := exec.Command("go", "build", "-o", program, "../cmd/sealed").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, out)
+	}
+	return program, nil
+})
+
 // newCluster lays out real processes, and does not start them.
 func newCluster(t *testing.T, o devnet.Options) *devnet.Cluster {
-	t.Parallel()
-	program := filepath.Join(t.TempDir(), "sealed")
-	if out, err := exec.Command("go", "build", "-o", program, "../cmd/sealed").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	if overHTTP {
+		t.Skip("the way changes only the fakes, so the run with frames is this very test")
 	}
+	t.Parallel()
+	program, err := buildSealed()
+	must(t, err)
 	c, err := devnet.Create(t.TempDir(), o)
 	must(t, err)
 	c.Command = []string{program}

@@ -147,7 +147,7 @@ func TestTypeScriptControllerUnderNode(t *testing.T) {
 		import { control } from "./test/controller.js";
 		const [, profile, url] = process.argv;
 		await control(openProfile(profile), officesOf(profile), url);`, profile, c.site+"/report")
-	cmd.Dir = typescriptDir
+	cmd.Dir, cmd.Stderr = typescriptDir, os.Stderr
 	must(t, cmd.Start())
 	c.trade()
 	must(t, cmd.Wait()) // a watch that has been left keeps no process alive
