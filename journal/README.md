@@ -224,6 +224,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [testing-the-audit-key](testing-the-audit-key.md) | What an independent tester broke in the audit key and in the gateway's admission: five bugs, and what held. |
 | [testing-the-speed-work](testing-the-speed-work.md) | Attempts on the index's look-ahead, the lists, silent gateways and the office's intake: two bugs, and what held. |
 | [testing-the-push](testing-the-push.md) | Attempts to make a watcher miss, repeat or misjudge a deal: ten bugs, and what held. |
+| [testing-the-typescript-inbox](testing-the-typescript-inbox.md) | A review of the second client's TLS, its watch and the office's WebSocket, and why no library replaces that TLS. |
 | [testing-invoices](testing-invoices.md) | Attempts to get a wrong invoice through kills, restores, readings and replaced keys: four bugs, and what held. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
 | [node-parts](node-parts.md) | Splitting a type of 52 fields and 182 methods into nine parts, and why four would not do. |

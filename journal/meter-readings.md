@@ -31,7 +31,7 @@ a race. Every run starts from the signed amounts, and ends by listing the deals 
 ## Reading the file
 
 A file is read in one way from top to bottom. Each decimal mark is tried on all rows, and so is each order of day and month. One cell such as `0,6` or `13/06/2027` rules the other way out.
-If both ways fit and differ, the command asks, with one exception: `1,255` is taken without asking if the separator and the unit point the same way. A first idea was to refuse fractions of a Wh, which would
+If both ways fit and differ, the command asks, with one exception: `1,255` kWh is taken to have three decimals if the separator agrees. Wh were at first guessed at too, which was [bug 1310](bugs/1310-three-decimals-of-wh-were-read-as-thousands.md). A first idea was to refuse fractions of a Wh, which would
 settle `1.250`, but it would read a meter that does give three decimals a thousand times too high.
 
 A local time in the hour that October repeats is taken only if it follows on from the member's line before. Counting its first and second occurrence would misread a file that is sorted newest first.

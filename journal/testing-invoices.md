@@ -44,6 +44,8 @@ which trades it counts, and they check the whole summary. `TestNoAdviceRepeatsTh
 
 ## What was left
 
+The first three were [fixed later](testing-the-typescript-inbox.md).
+
 - A deal's ID holds its expiry in 32 bits, so by reading, the agent may call an offer that expires after 2106 lapsed.
 - By reading, a file separated by semicolons in which every Wh is written like `850.000` is taken to group thousands.
 - A date such as `27/06/01` with `--dates day-first` is in 2001. Readings that meet no deal give counts of zero, and exit with 0.

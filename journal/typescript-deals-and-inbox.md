@@ -30,7 +30,7 @@ Only the last option was built. The sizes of the others are estimates.
 | **A WebSocket with the usual TLS inside** | 115 lines, and no setting, key or cryptography | Admission, the limits on connections and the workers are those of any watch. A proxy is needed only to satisfy the browser, and learns nothing. |
 
 The price is a TLS client of our own, of 184 lines. It has one group, one cipher and one order of messages, and parses no certificate, because it checks the office's signature under the roster's key.
-Go's server checks every byte of its side. Nobody else has reviewed it. If it is wrong, the loss is that somebody on the way could see or hide a member's trades: each trade is still proven and opened by itself.
+Go's server checks every byte of its side. No person has audited it, and [another model has reviewed it](testing-the-typescript-inbox.md). If it is wrong, the loss is that somebody on the way could see or hide a member's trades: each trade is still proven and opened by itself.
 
 Node could have used OpenSSL. It runs the same code over a plain socket instead, so that the tests of lying offices, which run under Node, cover what a page runs.
 

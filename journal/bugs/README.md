@@ -709,3 +709,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1202](1202-salvage-believed-a-forged-branch.md) | Salvage believed a branch that retired keys had forged | fixed |
 | [1260](1260-one-members-backlog-shut-out-keys-with-no-time.md) | On a long ledger, one member's backlog shut out everybody's keys with no time | fixed |
 | [1261](1261-one-silence-bound-a-member-to-a-gateway.md) | One silence bound a member to a bad gateway for ever | fixed |
+| [1310](1310-three-decimals-of-wh-were-read-as-thousands.md) | Wh with three decimals were read as thousands | fixed |
+| [1311](1311-readings-that-met-no-deal-passed-in-silence.md) | Readings that met no deal passed in silence | fixed |
+| [1312](1312-an-offer-until-after-2106-passed-for-lapsed.md) | An offer that expires after 2106 passed for lapsed | fixed |
+| [1313](1313-a-websocket-took-endless-empty-frames.md) | An office's WebSocket took endless frames that carry nothing | fixed |
+| [1314](1314-an-office-could-pass-a-repeat-off-as-live.md) | An office could have a TypeScript watch give one deal as live twice | fixed |
