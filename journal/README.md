@@ -85,6 +85,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [one-machine](one-machine.md) | The whole cluster on 32 cores: what was tried, and why the targets are missed. |
 | [beat](beat.md) | One beat for batches and blocks that stretches when CPU is short, the reserve, and reads in lists. |
 | [noisy-hosts](noisy-hosts.md) | Three rules that took stalling hosts for a queue, and the beat of twenty gateways. |
+| [what-a-batch-waits-for](what-a-batch-waits-for.md) | Why a receipt on the grid takes five times its limit, what a returning site costs, and the design that would come closer. |
 | [spares-from-dealers](spares-from-dealers.md) | Why slow or silent dealers no longer cost a gateway more bytes. |
 | [batch-path](batch-path.md) | Writing a batch once, a reserve that cheaters cannot cheaply switch off, and why unsealing still waits for the first trip. |
 | [siege](siege.md) | How cheaters stalled ordering on the grid, proposals that only name their certificates, and the cost of old reads and of spares. |
