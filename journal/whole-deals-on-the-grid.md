@@ -118,7 +118,7 @@ The limit for hearing adds the office's read through a gateway, which is two rou
 
 A deal took 4.6 ms of CPU in the dealers, 3.1 in the standbys, 1.4 in the gateways, 0.3 in each office and 5.9 in the clients. That is **9.5 ms** for the nodes, the gateways and one office, against a target of 3.
 
-- **Batches no longer wait to be sent,** at 15 ms where it was 305, and refusals as overloaded fell from 131,000 to 1,200. The three phases at the dealers did not move. They are the same at nearly every gateway, so they are not one machine's fault.
+- **Batches no longer wait to be sent,** at 15 ms where it was 305, and refusals as overloaded fell from 131,000 to 1,200. The three phases at the dealers did not move. They are the same at nearly every gateway, so they are not one machine's fault: see [what a batch waits for](what-a-batch-waits-for.md).
 - **The tail is the load's.** Half of the slowest 1% came from one late machine, and a fifth from the one that holds the busiest member, who makes 1,600 deals a second.
 - **The handover costs about 18 s of a median of 1.7 s.** Ordering paused for 582 ms, and 87,000 members were each refused once.
 - **The watchers now stay,** and an office on a good host held about 18,000 deals a second beside 50,000 of them. So it slowly fell behind, by 6 s at the end. The one that lost 44% of its cores held about 8,000, and set the p99.
@@ -136,6 +136,20 @@ Dealers sent 217 KB for a deal, against 94 in `crest`. One gateway came to its l
 
 All of the slowest 1% of the saved deals came from the process with the busiest member, which ran up to 37 s late. The 37,419 unsaved deals got no answer within the drain, and are probably that member's too, though I did not look.
 The lost office's watchers heard again after 183 s, against 75, since the other three offices were behind already.
+
+## The same changes on one machine
+
+7510a8f8, from before the first cluster, and 095dd944 ran in turn, three times each, on an idle machine of 32 EPYC cores without IFMA. They had 64 dealers and 4,000 real clients. Every deal was saved and heard, with no violation.
+The runs do not separate the changes, whose own gains are in their own entries.
+
+| Load | Build | Worst p99 to the receipt, ms | To hearing, ms | From the block to hearing, ms | Calls for a deal | Clients' µs | Dealers' µs |
+|---|---|---|---|---|---|---|---|
+| `deals` at 2,000 a second | Before | 7,173, 1,118, 953 | 8,612, 1,911, 1,558 | 5,716, 927, 715 | 1.107, 1.046, 1.039 | 7,159 to 7,735 | 5,369 to 6,268 |
+| | After | 392, 573, 390 | 609, 808, 634 | 298, 343, 316 | 1.004, 1.012, 1.004 | 5,123 to 5,186 | 6,227 to 6,478 |
+| `crest` at 3%, on 128 nodes | Before | 2,061, 1,533, 1,573 | 2,608, 1,957, 2,045 | 972, 853, 836 | 1.19 to 1.20 | 10,151 to 10,278 | 24,149 to 25,039 |
+| | After | **1,219, 1,659, 1,516** | 1,627, **2,106, 2,018** | 645, 700, 693 | 1.11 | 6,996 to 7,270 | 25,801 to 27,476 |
+
+So 2,000 a second now holds with room, and `crest` still misses its 1 s in every run. The dealers take more CPU, probably because they make more blocks with what the clients have left them.
 
 ## What stands in the way
 
