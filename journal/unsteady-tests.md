@@ -142,3 +142,28 @@ That also enlarged the disk of a node that had used its room up, which is the fa
 | The longest wait of a batch at dealers that take a second over each | 2 s | 4 s |
 | Trades held when a link loses nine tenths of its rate, at 700 a second | 700 | 1,400, of which 350 are in flight |
 | Trades held when a quiet gateway meets an overload | A second's, or 500 | Three seconds', of which 384 are in flight |
+
+## A second reading of the tests of 0.4.0
+
+**The problem.** Over a hundred test files had changed at once, and each change had been tested only in its own packages. A second reader went through the changes for limits on the real clock, for dates, and for work that is taken to have happened, and then repeated the tests on four crowded cores.
+
+| Found | How | Cure |
+|---|---|---|
+| The planted bug "a query carries its member's key" leaked nothing. Its patch still applied and compiled, but a read now encodes its query a few lines earlier. | A whole run of the suite. Compiling every patch had not shown it. | The patch has moved to before the encoding. |
+| The tests of `protocol/read` were in the idle lane, though a reader forgets a useless dealer after 5 s of the real clock. | By reading. No failure was seen. | They run with the other packages. |
+| So was a test on PostgreSQL, which ends a transaction whose client is silent for 20 s. | By reading. No failure was seen. | It runs with the sweeps. |
+| `TestTypeScriptTakesNoForgedRefusal` gave a read 2 s from its start, and then repeated it until the forger had been asked once. | It had failed once. | The read has 2 s from the first forgery. |
+
+For the last we guessed that the member backs off after one guess's failures, and so begins the next late. It does not: the first forgery came after 28 to 492 ms on crowded cores, with no pattern among the guesses. That leaves starvation.
+
+**Keys are random in simulated time,** so a limit on a wait there is a bet on a tail. These are the worst values that we saw.
+
+| Test | Runs | Worst | Limit |
+|---|---|---|---|
+| `TestALostSiteIsHardlyNoticed`, a trade after the cut | 61 | 873 ms | 1,500 ms |
+| The same, a trade that was under way | 61 | 1,172 ms | 2,000 ms |
+| `TestASiteThatOnlyMembersReachIsHardlyNoticed` | 61 | 1,155 ms | 1,500 ms |
+
+**Not explained.** `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` once met an EOF from the office, on starved cores. It then passed 220 times. By reading, the office closes a call unanswered only if the caller takes over 10 s for its handshake and request, which would fit.
+
+**To watch.** Go's timeout of 30 minutes counts the time for which a test in the idle lane is starved. On a machine that had other work too, `lab/sim` took 20 minutes there.
