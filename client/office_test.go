@@ -51,30 +51,55 @@ func (g *grid) member(seed byte) *client.Member {
 // A meteredListener counts the bytes that its connections send.
 type meteredListener struct {
 	net.Listener
-	sent atomic.Int64
+	sent, open atomic.Int64
+	slow       atomic.Bool // a connection has lasted long enough to carry a heartbeat
 }
 
 type meteredConn struct {
 	net.Conn
-	sent *atomic.Int64
+	sent   *atomic.Int64
+	closed func()
 }
 
 func (l *meteredListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return meteredConn{conn, &l.sent}, err
+	if err != nil {
+		return nil, err
+	}
+	l.open.Add(1)
+	began := time.Now()
+	return &meteredConn{conn, &l.sent, sync.OnceFunc(func() {
+		if time.Since(began) >= officeapi.Heartbeat {
+			l.slow.Store(true)
+		}
+		l.open.Add(-1)
+	})}, nil
 }
 
-func (c meteredConn) Write(p []byte) (int, error) {
+// take waits for the connections to end, and returns what they have sent since it was last called.
+func (l *meteredListener) take(ctx context.Context) (sent int64, mayHaveHeartbeats bool) {
+	for l.open.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return l.sent.Swap(0), l.slow.Swap(false) || ctx.Err() != nil
+}
+
+func (c *meteredConn) Write(p []byte) (int, error) {
 	c.sent.Add(int64(len(p)))
 	return c.Conn.Write(p)
 }
 
+func (c *meteredConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
 // runOffice starts a real office.
-func (g *grid) runOffice() (_ office.Contact, sent *atomic.Int64) {
+func (g *grid) runOffice() (office.Contact, *meteredListener) {
 	return g.runOfficeOn(filepath.Join(g.t.TempDir(), "books.db"))
 }
 
-func (g *grid) runOfficeOn(database string) (_ office.Contact, sent *atomic.Int64) {
+func (g *grid) runOfficeOn(database string) (office.Contact, *meteredListener) {
 	ctx := g.t.Context()
 	b, err := books.Open(ctx, database, g.Genesis.ID())
 	g.must(err)
@@ -91,7 +116,7 @@ func (g *grid) runOfficeOn(database string) (_ office.Contact, sent *atomic.Int6
 		}
 	})
 	g.t.Cleanup(running.Wait)
-	return office.Contact{Address: raw.Addr().String()}, &listener.sent
+	return office.Contact{Address: raw.Addr().String()}, listener
 }
 
 func inbox(ctx context.Context, o *office.Client) (items []*office.Item, _ error) {
@@ -136,20 +161,24 @@ func TestAnInboxCostsTheSameWhenOthersTradeAHundredTimesAsMuch(t *testing.T) {
 			_, err := eve.Submit(ctx, counterparty, body)
 			g.must(err)
 		}
-		contact, sent := g.runOffice()
-		var received atomic.Int64
-		metered := g.connect(t, client.Options{Roster: g.inForce, Patience: time.Minute, Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			counted := pin.Limit(conn, 0)
-			counted.Lift()
-			counted.Count(&received)
-			return counted, err
-		}})
-		items, err := inbox(ctx, office.New(metered.Member(readtest.Stranger), contact))
-		if err != nil || len(items) != own || string(items[0].Data) != string(body) {
-			t.Fatalf("the inbox has %v, and ends with %v", items, err)
+		contact, meter := g.runOffice()
+		for ctx := within(t, ample); ; { // heartbeats are the cost of a wait, as for an office that is still catching up
+			var received atomic.Int64
+			metered := g.connect(t, client.Options{Roster: g.inForce, Patience: time.Minute, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+				counted := pin.Limit(conn, 0)
+				counted.Lift()
+				counted.Count(&received)
+				return counted, err
+			}})
+			items, err := inbox(ctx, office.New(metered.Member(readtest.Stranger), contact))
+			if err != nil || len(items) != own || string(items[0].Data) != string(body) {
+				t.Fatalf("the inbox has %v, and ends with %v", items, err)
+			}
+			if sent, waited := meter.take(ctx); !waited {
+				return sent, received.Load()
+			}
 		}
-		return sent.Load(), received.Load()
 	}
 	quietOffice, quietGateways := cost(1)
 	busyOffice, busyGateways := cost(100)

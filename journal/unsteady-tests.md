@@ -150,11 +150,12 @@ That also enlarged the disk of a node that had used its room up, which is the fa
 | Found | How | Cure |
 |---|---|---|
 | The planted bug "a query carries its member's key" leaked nothing. Its patch still applied and compiled, but a read now encodes its query a few lines earlier. | A whole run of the suite. Compiling every patch had not shown it. | The patch has moved to before the encoding. |
+| `TestAnInboxCostsTheSameWhenOthersTradeAHundredTimesAsMuch` metered an office that was still catching up, so each second of the wait added a heartbeat of 28 bytes. | The same run. With three copies on one core, all three failed. | It meters a call too short to carry a heartbeat, to the end of its connection. The limit of 64 bytes stays, and the difference is now 9 at most. Three copies on one core pass. |
 | The tests of `protocol/read` were in the idle lane, though a reader forgets a useless dealer after 5 s of the real clock. | By reading. No failure was seen. | They run with the other packages. |
 | So was a test on PostgreSQL, which ends a transaction whose client is silent for 20 s. | By reading. No failure was seen. | It runs with the sweeps. |
 | `TestTypeScriptTakesNoForgedRefusal` gave a read 2 s from its start, and then repeated it until the forger had been asked once. | It had failed once. | The read has 2 s from the first forgery. |
 
-For the last we guessed that the member backs off after one guess's failures, and so begins the next late. It does not: the first forgery came after 28 to 492 ms on crowded cores, with no pattern among the guesses. That leaves starvation.
+For the forged refusal we guessed that the member backs off after one guess's failures, and so begins the next late. It does not: the first forgery came after 28 to 492 ms on crowded cores, with no pattern among the guesses. That leaves starvation.
 
 **Keys are random in simulated time,** so a limit on a wait there is a bet on a tail. These are the worst values that we saw.
 
