@@ -167,4 +167,4 @@ For the forged refusal we guessed that the member backs off after one guess's fa
 
 **Not explained.** `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` once met an EOF from the office, on starved cores. It then passed 220 times. By reading, the office closes a call unanswered only if the caller takes over 10 s for its handshake and request, which would fit.
 
-**To watch.** Go's timeout of 30 minutes counts the time for which a test in the idle lane is starved. On a machine that had other work too, `lab/sim` took 20 minutes there.
+**Go's own timeout** counts the time for which a test in the idle lane is starved. On a machine that had other work too, `lab/sim` took 20 of its 30 minutes there, so the lane's long targets now get an hour.
