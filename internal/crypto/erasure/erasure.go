@@ -38,9 +38,18 @@ var coders = func() (all [quorum.MaxSeats + 1]func() reedsolomon.Encoder) {
 
 // Encode cuts data, whose length is a positive multiple of the threshold, into
 // the first rows, and returns a row for every seat.
-func Encode(n quorum.Size, data []byte) [][]byte {
+func Encode(n quorum.Size, data []byte) [][]byte { return new(Room).Encode(n, data) }
+
+// A Room is the memory of one set of rows, for a caller that encodes many times and keeps no row. The zero value is ready.
+type Room struct {
+	rows [][]byte
+	buf  []byte
+}
+
+// Encode is like the function of that name, but its rows are overwritten by the next call.
+func (r *Room) Encode(n quorum.Size, data []byte) [][]byte {
 	width := len(data) / n.Threshold()
-	rows := newRows(int(n), width)
+	rows := r.newRows(int(n), width)
 	for seat := range n.Threshold() {
 		copy(rows[seat], data[seat*width:][:width])
 	}
@@ -76,7 +85,7 @@ func Recover(n quorum.Size, given [][]byte, wanted quorum.Seats) ([][]byte, erro
 			gaps |= quorum.Size(n.Threshold()).All() &^ have
 		}
 		required := make([]bool, n)
-		spare := newRows((have | gaps).Len(), width)
+		spare := new(Room).newRows((have | gaps).Len(), width)
 		for seat := range (have | gaps).Each() {
 			rows[seat], spare = spare[0], spare[1:]
 			if required[seat] = gaps.Has(seat); required[seat] {
@@ -108,13 +117,19 @@ func Data(n quorum.Size, given [][]byte) ([][]byte, error) {
 
 func padded(width int) int { return (width + vector - 1) / vector * vector }
 
-func newRows(count, width int) [][]byte {
+// newRows may leave earlier bytes in the padding. Bytes never mix, so those reach nothing but other padding.
+func (r *Room) newRows(count, width int) [][]byte {
 	width = padded(width)
-	rows, buf := make([][]byte, count), make([]byte, count*width)
-	for i := range rows {
-		rows[i] = buf[i*width:][:width:width]
+	if len(r.rows) != count {
+		r.rows = make([][]byte, count)
 	}
-	return rows
+	if len(r.buf) < count*width {
+		r.buf = make([]byte, count*width)
+	}
+	for i := range r.rows {
+		r.rows[i] = r.buf[i*width:][:width:width]
+	}
+	return r.rows
 }
 
 func trim(rows [][]byte, width int) [][]byte {

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/internal/base/quorum"
@@ -54,6 +55,18 @@ func TestEncodeIsPolynomialEvaluation(t *testing.T) {
 			}
 			if !bytes.Equal(got, want) {
 				t.Fatalf("n=%d: row %d is not the value at %d", n, x, x)
+			}
+		}
+	}
+}
+
+func TestAUsedRoomGivesTheSameRows(t *testing.T) {
+	var room Room
+	for i, width := range []int{128, 70, 1, 3000, 64, 65, 8} {
+		for _, n := range []quorum.Size{64, 64, 4, 16} {
+			data := random(n.Threshold()*width, byte(i))
+			if !slices.EqualFunc(room.Encode(n, data), Encode(n, data), bytes.Equal) {
+				t.Fatalf("n=%d: the rows of %d bytes differ", n, width)
 			}
 		}
 	}

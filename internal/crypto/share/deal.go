@@ -3,6 +3,7 @@ package share
 import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/erasure"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/merkle"
 )
@@ -71,13 +72,13 @@ func (d *Dealing) evaluate(n quorum.Size) {
 	d.G.AtSeats(d.Blinds)
 }
 
-// commit returns a split that lacks its proof and seals.
-func (d *Dealing) commit(scope Scope) (s *Split, pieces [][]byte, tree merkle.Tree) {
+// commit returns a split that lacks its proof and seals. The pieces lie in the room.
+func (d *Dealing) commit(scope Scope, room *erasure.Room) (s *Split, pieces [][]byte, tree merkle.Tree) {
 	s = &Split{
 		Epoch: scope.Epoch, Commitment: d.Commitment, T: d.T, K: d.K,
 		Ciphertext: d.Ciphertext, Digests: keyDigests(d.KeyShares, d.Blinds),
 	}
-	pieces, tree = s.Leaves(scope.Size)
+	pieces, tree = s.leavesIn(room, scope.Size)
 	s.Commitment.Binding = s.Bind(tree.Root())
 	return s, pieces, tree
 }
@@ -94,7 +95,7 @@ func (d *Dealing) prove(commitment digest.Hash) group.Poly {
 
 // Shares commits to the dealing as it stands, and returns each seat's share.
 func (d *Dealing) Shares(scope Scope) []Share {
-	s, pieces, tree := d.commit(scope)
+	s, pieces, tree := d.commit(scope, new(erasure.Room))
 	proof := d.prove(s.Commitment.Digest(scope))
 	shares := make([]Share, scope.Size)
 	for seat := range shares {

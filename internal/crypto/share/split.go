@@ -81,7 +81,11 @@ func (s *Split) Bind(root digest.Hash) digest.Hash {
 
 // Leaves returns the pieces and the tree of leaves of a split that has the right shape.
 func (s *Split) Leaves(n quorum.Size) ([][]byte, merkle.Tree) {
-	pieces := erasure.Encode(n, s.Ciphertext)
+	return s.leavesIn(new(erasure.Room), n)
+}
+
+func (s *Split) leavesIn(room *erasure.Room, n quorum.Size) ([][]byte, merkle.Tree) {
+	pieces := room.Encode(n, s.Ciphertext)
 	hashes := slices.Clone(s.Digests)
 	hashLeaves(hashes, pieces, func(seat int) int { return seat })
 	return pieces, merkle.New(hashes)
@@ -206,7 +210,7 @@ func (sp *Splitter) Deal(d *Draft) *Dealing {
 // Seal is the second half of Split: it commits to the dealing as it stands,
 // proves it and seals its key shares. A seat with no key gets zeros.
 func (sp *Splitter) Seal(d *Dealing) *Split {
-	s, _, _ := d.commit(sp.scope)
+	s, _, _ := d.commit(sp.scope, new(erasure.Room))
 	commitment := s.Commitment.Digest(sp.scope)
 	s.Proof = d.prove(commitment)
 	s.Sealed = make([]Sealed, sp.scope.Size)
