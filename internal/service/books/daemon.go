@@ -25,6 +25,7 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 	if err != nil {
 		return err
 	}
+	daemon.PaceOfficesCollector()
 	daemon.RelaxTimers()
 	var options client.Options
 	var sockets peer.Sockets = peer.TCP{}

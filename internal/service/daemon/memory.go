@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
@@ -18,6 +19,8 @@ type headroom struct {
 	leastPercent int
 	// spareBytes may hold garbage too, up to sparePercent of what is live.
 	spareBytes uint64
+	// whileBusy cuts bytes to what the process allocates in a second, so that an idle one stays small.
+	whileBusy bool
 }
 
 var nodeHeadroom = headroom{bytes: 96 << 20, leastPercent: 50}
@@ -27,6 +30,23 @@ var nodeHeadroom = headroom{bytes: 96 << 20, leastPercent: 50}
 // See journal/collector.md.
 func gatewayHeadroom(usable uint64) headroom {
 	return headroom{bytes: 256 << 20, leastPercent: 25, spareBytes: usable / 16}
+}
+
+// officeHeadroom returns the headroom of an office that has so many bytes of memory. At 20,000 deals a second it
+// allocates over a gigabyte a second, and would collect five times in each. See journal/an-office-at-the-crest.md.
+func officeHeadroom(usable uint64) headroom {
+	return headroom{bytes: min(usable/16, 1<<30), leastPercent: 100, whileBusy: true}
+}
+
+// PaceOfficesCollector lets an office spend spare memory on collecting less often, while it is busy.
+func PaceOfficesCollector() { paceCollector(officeHeadroom(usableMemory())) }
+
+// after returns the headroom of a process that has just allocated so many bytes in so long.
+func (h headroom) after(allocated uint64, elapsed time.Duration) headroom {
+	if h.whileBusy {
+		h.bytes = min(h.bytes, uint64(float64(allocated)/max(elapsed, time.Millisecond).Seconds()))
+	}
+	return h
 }
 
 // sparePercent bounds the garbage that spare memory may hold, as a share of what is live. It is
@@ -69,11 +89,15 @@ func paceCollector(h headroom) {
 			return
 		}
 		var adjust func(struct{})
+		var allocated uint64
+		var adjusted time.Time
 		adjust = func(struct{}) {
 			// Stacks count towards the collector's goal, and a gateway has one for each connection.
-			live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-			metrics.Read(live)
-			debug.SetGCPercent(h.percent(ceiling, live[0].Value.Uint64()+live[1].Value.Uint64()))
+			heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+			metrics.Read(heap)
+			now := h.after(heap[2].Value.Uint64()-allocated, time.Since(adjusted))
+			allocated, adjusted = heap[2].Value.Uint64(), time.Now()
+			debug.SetGCPercent(now.percent(ceiling, heap[0].Value.Uint64()+heap[1].Value.Uint64()))
 			runtime.AddCleanup(new([32]byte), adjust, struct{}{}) // runs after the next collection
 		}
 		adjust(struct{}{})

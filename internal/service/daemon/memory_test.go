@@ -3,6 +3,7 @@ package daemon
 import (
 	"runtime/debug"
 	"testing"
+	"time"
 )
 
 func TestGarbageIsCappedInBytes(t *testing.T) {
@@ -32,6 +33,27 @@ func TestAGatewayKeepsGarbageOnlyInMemoryThatItHas(t *testing.T) {
 		if got := c.liveMiB * uint64(percent) / 100; got != c.garbageMiB {
 			t.Errorf("%+v: %d MiB of garbage may pile up", c, got)
 		}
+	}
+}
+
+func TestAnOfficeKeepsMoreGarbageOnlyWhileItIsBusy(t *testing.T) {
+	for _, c := range []struct{ usableMiB, liveMiB, perSecondMiB, garbageMiB uint64 }{
+		{16 << 10, 100, 5, 100},
+		{16 << 10, 100, 300, 300},
+		{16 << 10, 100, 1700, 400},
+		{16 << 10, 512, 1700, 1024},
+		{64 << 10, 512, 1700, 1024},
+		{16 << 10, 2000, 1700, 2000},
+		{4 << 10, 128, 1700, 256},
+		{0, 128, 1700, 128},
+	} {
+		percent := officeHeadroom(c.usableMiB<<20).after(c.perSecondMiB<<19, time.Second/2).percent(defaultGOGC, c.liveMiB<<20)
+		if got := c.liveMiB * uint64(percent) / 100; got != c.garbageMiB {
+			t.Errorf("%+v: %d MiB of garbage may pile up", c, got)
+		}
+	}
+	if idle := nodeHeadroom.after(0, time.Minute); idle != nodeHeadroom {
+		t.Errorf("an idle node's headroom is %+v", idle)
 	}
 }
 
