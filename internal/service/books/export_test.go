@@ -28,6 +28,11 @@ func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []d
 	return b.commit(ctx, batch)
 }
 
+// BeforeCommit has trades shown to a function where an office stores their proofs.
+func (b *Books) BeforeCommit(see func([]*client.Trade)) {
+	b.beforeCommit = func(trades []*client.Trade, _ *client.Roster) { see(trades) }
+}
+
 // RollUp brings the totals to a position, unless they are past it.
 func (b *Books) RollUp(ctx context.Context, target uint64) (err error) {
 	for reached := uint64(0); err == nil && reached < target; {
