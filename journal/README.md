@@ -115,6 +115,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [aged-index](aged-index.md) | Why keys with no time or an old one keep no block waiting, and the budget that they share. |
 | [leaving-a-gateway](leaving-a-gateway.md) | How a member leaves a liar. |
 | [a-lost-site](a-lost-site.md) | Why a lost site cost seconds, and how a member tells a silent gateway from a slow one. |
+| [a-site-returns](a-site-returns.md) | Why a site's return cost more than its loss, and the design that would cure it. |
 | [archives-that-will-last](archives-that-will-last.md) | Lifecycle rules, prefixes without versions, and one archive under two names. |
 | [archiver-planner](archiver-planner.md) | One state for a file, a planner without I/O, and why an archive has no single state. |
 | [retired-tests](retired-tests.md) | The tests that the journal cites and that are gone, with their heirs. |
