@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -19,7 +18,40 @@ type claim struct {
 type line struct {
 	Member              string
 	Start, Bought, Sold int64
-	Due                 *big.Int // in billionths
+	Due, SoldValue      *big.Int // in billionths
+}
+
+type lineKey struct {
+	member string
+	start  int64
+}
+
+// lines add up the parts of deals.
+type lines map[lineKey]*line
+
+func (ls lines) add(member string, start int64, sold bool, wh int64, value *big.Int) {
+	l := ls[lineKey{member, start}]
+	if l == nil {
+		l = &line{Member: member, Start: start, Due: new(big.Int), SoldValue: new(big.Int)}
+		ls[lineKey{member, start}] = l
+	}
+	if sold {
+		l.Sold += wh
+		l.Due.Add(l.Due, value)
+		l.SoldValue.Add(l.SoldValue, value)
+	} else {
+		l.Bought += wh
+		l.Due.Sub(l.Due, value)
+	}
+}
+
+// sorted returns the lines by time and then by name.
+func (ls lines) sorted() (all []line) {
+	for _, l := range ls {
+		all = append(all, *l)
+	}
+	slices.SortFunc(all, func(a, b line) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Member, b.Member)) })
+	return all
 }
 
 // A debt is a deal, with the positions of the trades that made it and ended it. Zero is none.
@@ -71,21 +103,14 @@ func (c *claim) delivered(t int64) int64 {
 	return c.Wh * (min(max(t, c.Start), c.End) - c.Start) / (c.End - c.Start)
 }
 
-// owed returns the lines that a statement must have, by time and then by name.
+// owed returns the lines that a statement must have.
 func (h *history) owed(e *event) []line {
 	const day = 24 * 3600
-	type key struct {
-		member string
-		start  int64
-	}
-	lines := map[key]line{}
-	add := func(member string, start, bought, sold, price int64) {
-		if e.To != "" && member != e.To {
-			return
+	sums := lines{}
+	add := func(member string, start int64, sold bool, wh, price int64) {
+		if e.To == "" || member == e.To {
+			sums.add(member, start, sold, wh, big.NewInt(wh*price))
 		}
-		l := lines[key{member, start}]
-		due := big.NewInt((sold - bought) * price)
-		lines[key{member, start}] = line{member, start, l.Bought + bought, l.Sold + sold, due.Add(due, cmp.Or(l.Due, new(big.Int)))}
 	}
 	step := cmp.Or(e.Interval, day)
 	for _, d := range h.debts {
@@ -94,14 +119,12 @@ func (h *history) owed(e *event) []line {
 		}
 		for start := billedDay.Unix(); start < billedDay.Unix()+day; start += step {
 			if wh := d.delivered(start+step) - d.delivered(start); wh > 0 {
-				add(d.Seller, start, 0, wh, d.Price)
-				add(d.Buyer, start, wh, 0, d.Price)
+				add(d.Seller, start, true, wh, d.Price)
+				add(d.Buyer, start, false, wh, d.Price)
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(lines), func(a, b line) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Member, b.Member))
-	})
+	return sums.sorted()
 }
 
 func (h *history) judgeStatement(e *event) {
@@ -116,12 +139,23 @@ func (h *history) judgeStatement(e *event) {
 	h.hold(e.Position == e.Last || e.Last == 0 && e.Position >= e.From, "B15 P46", "a statement is as of the position asked for, or of every trade that had a receipt", e, "it is as of", e.Position)
 	got := slices.DeleteFunc(slices.Clone(e.Lines), func(l line) bool { return l.Bought == 0 && l.Sold == 0 && l.Due.Sign() == 0 })
 	same := slices.EqualFunc(got, h.owed(e), func(a, b line) bool {
-		return a.Member == b.Member && a.Start == b.Start && a.Bought == b.Bought && a.Sold == b.Sold && a.Due.Cmp(b.Due) == 0
+		return a.Member == b.Member && a.Start == b.Start && a.Bought == b.Bought && a.Sold == b.Sold && a.Due.Cmp(b.Due) == 0 && a.SoldValue.Cmp(b.SoldValue) == 0
 	})
-	h.hold(same, "B15 P45 P46", "a statement has exactly the sums of the deals that were sent", e, "it is as of", e.Position)
+	if e.Last != 0 {
+		h.hold(same, "P74", "a statement as of an earlier position has no later trade's effect", e, "it is as of", e.Position)
+	}
+	if !e.Itemized {
+		h.hold(same, "B15 P45 P46", "a statement has exactly the sums of the deals that were sent", e, "it is as of", e.Position)
+		return
+	}
+	h.hold(same, "P45 P73", "the items add up to the sums of the deals that were sent", e, "they are as of", e.Position)
+	for _, it := range e.Items {
+		d := h.debts[it.Content]
+		h.hold(d != nil && d.accepted == it.Position && h.positions[it.ID] == it.Position, "P73", "an item names the trade that first accepted its deal", e, "position", it.Position)
+	}
 }
 
-// judgeVerdicts holds what settlement or an inbox says of each deal against what was sent.
+// judgeVerdicts holds what settlement, an inbox or a watch says of each deal against what was sent.
 func (h *history) judgeVerdicts(e *event) {
 	for _, it := range e.Items {
 		draft := h.drafts[it.ID]
@@ -130,12 +164,16 @@ func (h *history) judgeVerdicts(e *event) {
 		}
 		h.hold(it.Kind == h.kindOf(draft), "P45", "a trade about a deal gets the verdict of the specification", e, "position", it.Position, "is called", it.Kind)
 		d := h.debts[draft.Claim.Deal]
-		if e.Op != "inbox" || it.Kind != "deal" || d == nil {
+		if e.Op != "inbox" && e.Op != "news" || it.Kind != "deal" || d == nil {
 			continue
 		}
-		h.hold(cmp.Or(it.Repeats, it.Position) == d.accepted, "P45 P47", "an inbox says which trade first accepted a deal", e, "position", it.Position)
+		promises, teller := "P45 P47", "an inbox"
+		if e.Op == "news" {
+			promises, teller = "P45 P63", "a watch"
+		}
+		h.hold(cmp.Or(it.Repeats, it.Position) == d.accepted, promises, teller+" says which trade first accepted a deal", e, "position", it.Position)
 		tooNew := it.EndedBy == 0 && d.ended != 0 && !h.savedBefore(h.idAt(d.ended), e)
-		h.hold(it.EndedBy == d.ended || tooNew, "P45 P47", "an inbox says which trade ended a deal", e, "position", it.Position)
+		h.hold(it.EndedBy == d.ended || tooNew, promises, teller+" says which trade ended a deal", e, "position", it.Position)
 	}
 }
 

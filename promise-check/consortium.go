@@ -15,7 +15,9 @@ import (
 func (p *play) replaceAuthority() {
 	old, heirs := p.path("authority"), p.path("heirs")
 	check(os.Mkdir(heirs, 0o700))
-	writeFile(filepath.Join(heirs, "audit.key"), must(os.ReadFile(filepath.Join(old, "audit.key")))) // they need it to sign grants
+	for _, file := range p.auditKeys() { // they need those to sign grants
+		writeFile(filepath.Join(heirs, filepath.Base(file)), must(os.ReadFile(file)))
+	}
 	act := []any{"replace-authority", "--threshold", 2}
 	for i := range 3 {
 		public := must(sealed("authority", "keygen", "--out", filepath.Join(heirs, fmt.Sprint("key", i))))
@@ -46,20 +48,30 @@ func (p *play) replaceAuthority() {
 
 // callRound has the authority call a round, and waits until a later one has sealed a block.
 func (p *play) callRound() error {
-	var before, now status
-	confirmed := await(time.Minute, func() bool {
-		before, _ = p.status()
-		return before.Recent
-	})
-	if err := errors.Join(unless(confirmed, "no quorum confirms the round"), p.decree(p.record, "call-round")); err != nil {
+	round, err := p.confirmedRound()
+	if err := errors.Join(err, p.decree(p.record, "call-round")); err != nil {
 		return err
 	}
+	return p.awaitRoundAfter(round)
+}
+
+func (p *play) confirmedRound() (uint64, error) {
+	var now status
+	confirmed := await(time.Minute, func() bool {
+		now, _ = p.status()
+		return now.Recent
+	})
+	return now.Round, unless(confirmed, "no quorum confirms the round")
+}
+
+// awaitRoundAfter waits until a later round has sealed a block.
+func (p *play) awaitRoundAfter(round uint64) error {
 	began := await(3*time.Minute, func() bool {
 		time.Sleep(500 * time.Millisecond)
-		now, _ = p.status()
-		return now.Recent && now.Round > before.Round
+		now, _ := p.status()
+		return now.Recent && now.Round > round
 	})
-	return unless(began, "round %d has not ended", before.Round)
+	return unless(began, "round %d has not ended", round)
 }
 
 // changingNodes adds a node to each of f+1 pools while f others are down, and kills each as it joins. It then retires and wipes

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,10 +21,12 @@ const traderCount = 6
 // billedDay is the period of every statement. Deliveries begin up to two hours outside it.
 var billedDay = time.Date(2031, time.June, 1, 0, 0, 0, 0, time.UTC)
 
-// A market is the part of the load that makes deals, and asks the office for statements and inboxes.
+// A market is the part of the load that makes deals, follows inboxes, and asks the office for statements.
 type market struct {
 	*load
-	traders []member
+	traders      []member
+	watchers     []*watcher
+	stopWatchers func()
 }
 
 // newMarket admits the traders and starts the office. Each has a roster of its own, and so must fetch every change.
@@ -48,6 +52,7 @@ func (m *market) start(ctx context.Context) {
 		}
 	})
 	m.loop(ctx, 3*time.Second, m.askAny)
+	m.stopWatchers = m.startWatchers()
 }
 
 // trade makes one deal between two traders, and then does one of the things that must, or must not, change what is owed.
@@ -201,7 +206,7 @@ func (l *load) received(draft event, receipt *client.Receipt) {
 }
 
 func (m *market) officeOf(e event, asker member) *office.Client {
-	c := office.New(asker.Member, office.Contact{Address: m.cluster.office[0].Address})
+	c := office.New(asker.Member, office.Contact{Address: cmp.Or(e.Via, m.cluster.office[0].Address)})
 	c.Wait = officeTimeout(e)
 	return c
 }
@@ -216,16 +221,16 @@ func officeTimeout(e event) time.Duration {
 
 // askAny asks the office one question, which is now and then one that it must refuse.
 func (m *market) askAny() {
-	trader := pick(m.traders)
+	trader, itemized := pick(m.traders), rand.N(3) == 0
 	switch rand.N(6) {
 	case 0:
 		m.statement(event{Interval: 3600}, m.settlement)
 	case 1:
-		m.statement(event{Last: 1 + rand.N(m.recent(0))}, m.settlement)
+		m.statement(event{Last: 1 + rand.N(m.recent(0)), Itemized: itemized}, m.settlement)
 	case 2:
-		m.statement(event{To: trader.name, Interval: 900}, trader)
+		m.statement(event{To: trader.name, Interval: 900, Itemized: itemized}, trader)
 	case 3:
-		m.statement(event{To: pick([]string{"", m.traders[0].name})}, m.traders[1])
+		m.statement(event{To: pick([]string{"", m.traders[0].name}), Itemized: itemized}, m.traders[1])
 	default:
 		m.inbox(event{From: m.recent(2000)}, trader)
 	}
@@ -237,15 +242,35 @@ func (m *market) statement(e event, asker member) {
 	e.From, _ = m.reached()
 	period := office.Period{From: billedDay, To: billedDay.Add(24 * time.Hour), Interval: time.Duration(e.Interval) * time.Second, AsOf: e.Last, Member: e.To}
 	m.record.call(e, officeTimeout(e), func(ctx context.Context, e *event) error {
-		summary, err := m.officeOf(*e, asker).Statement(ctx, period, func(l *office.Line) error {
-			e.Lines = append(e.Lines, line{l.Member, l.Start.Unix(), l.BoughtWh.Big().Int64(), l.SoldWh.Big().Int64(), l.Due.Billionths.Big()})
-			return nil
-		})
+		ask := e.askForLines
+		if e.Itemized {
+			ask = e.askForItems
+		}
+		summary, err := ask(ctx, m.officeOf(*e, asker), period)
 		if err == nil {
 			e.Position = summary.AsOf
 		}
 		return err
 	})
+}
+
+func (e *event) askForLines(ctx context.Context, c *office.Client, period office.Period) (*office.Summary, error) {
+	return c.Statement(ctx, period, func(l *office.Line) error {
+		e.Lines = append(e.Lines, line{l.Member, l.Start.Unix(), l.BoughtWh.Big().Int64(), l.SoldWh.Big().Int64(), l.Due.Billionths.Big(), l.SoldValue.Billionths.Big()})
+		return nil
+	})
+}
+
+// askForItems adds the items up into lines, and keeps each trade that they name.
+func (e *event) askForItems(ctx context.Context, c *office.Client, period office.Period) (*office.Summary, error) {
+	sums, named := lines{}, map[item]bool{}
+	summary, err := c.Items(ctx, period, func(s *office.Share) error {
+		sums.add(s.Member, s.Start.Unix(), s.Side == office.Sold, s.Wh, s.Value.Billionths.Big())
+		named[item{Position: s.Position, ID: s.Trade, Content: s.Deal.String()}] = true
+		return nil
+	})
+	e.Lines, e.Items = sums.sorted(), slices.Collect(maps.Keys(named))
+	return summary, err
 }
 
 func (m *market) inbox(e event, asker member) {
@@ -255,18 +280,17 @@ func (m *market) inbox(e event, asker member) {
 			if err != nil {
 				return err
 			}
-			got := recordItem(&it.Record)
-			got.Repeats, got.EndedBy = it.Repeats, it.EndedBy
-			e.Items = append(e.Items, got)
+			e.Items = append(e.Items, inboxItem(it))
 		}
 		return nil
 	})
 }
 
-// requireBills has the office give the whole statement, and some traders their inboxes from a position on.
+// requireBills has the office give the whole statement and its items, and some traders their inboxes from a position on.
 func (m *market) requireBills(from uint64, traders ...member) {
 	var asking sync.WaitGroup
 	asking.Go(func() { m.statement(event{Interval: 3600, Must: "B15 P46"}, m.settlement) })
+	asking.Go(func() { m.statement(event{Itemized: true, Must: "B15 P73"}, m.settlement) })
 	for _, trader := range traders {
 		asking.Go(func() { m.inbox(event{From: from, Must: "B15 P47"}, trader) })
 	}

@@ -50,7 +50,9 @@ func (p process) startAs(program string) {
 	defer output.Close()
 
 	role := "node"
-	if p.Seat < 0 {
+	if p.isOffice() {
+		role = p.Role
+	} else if p.Seat < 0 {
 		role = "gateway"
 	}
 	cmd := exec.Command(filepath.Join(*work, program), role, "--config", p.file("config.toml"))
@@ -184,6 +186,7 @@ func (p *play) liedInHandover(kind string) (lied bool) {
 
 // lyingGateways has all gateways but one tell each kind of lie in turn.
 func (p *play) lyingGateways() {
+	defer p.relistGateways()
 	defer p.corrupt(p.gateways[1:])()
 	for _, kind := range gatewaysLies {
 		p.lying(kind, func() {
@@ -216,8 +219,9 @@ func (p *play) convict(g process) {
 }
 
 // relistGateways does what the runbook prescribes for the gateways that forged, and are mended: each is removed, and listed again
-// under a new key. Until then dealers may refuse both, and a scene that takes the third away would leave members none.
+// under a new key. Until then dealers refuse both, so that they soon say that they are not ready.
 func (p *play) relistGateways() {
+	p.record.enter("relist-gateways")
 	dir := p.path("mended")
 	must(sealed("operator", "init", "--dir", dir, "--name", "mended"))
 	for _, g := range p.gateways[1:] {
@@ -228,9 +232,9 @@ func (p *play) relistGateways() {
 		check(os.Rename(filepath.Join(dir, g.Name, "key"), g.file("key")))
 		check(p.decree(p.record, "admit-gateway", "--descriptor", filepath.Join(dir, "descriptor.json"), g.Name))
 		p.start([]process{g})
-		p.recover()
 		p.record.end(e, nil)
 	}
+	p.recover()
 	p.handOutRoster()
 	b := p.killing(p.gateways[:1])
 	e := p.aim(b, "", nil)

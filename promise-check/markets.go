@@ -24,6 +24,9 @@ func (p *play) marketScenes() []scene {
 		{"changing-rosters", p.changingRosters},
 		{"anchor-beside-a-dead-third", p.anchorBesideADeadThird},
 		{"kill-the-agent", p.killTheAgent},
+		{"lose-a-site", func() { p.loseASite(true, "") }},
+		{"cut-off-a-site-in-handover", func() { p.loseASite(false, "dealing:") }},
+		{"replace-audit-key", p.replaceAuditKey},
 		{"overload", p.overload},
 		{"replace-authority", p.replaceAuthority},
 		{"changing-nodes", p.changingNodes},
@@ -133,6 +136,7 @@ func (p *play) changingRosters() {
 		for _, out := range []member{leaver, robbed} {
 			p.load.shutOut(out, trader, p.load.sample(1, 0)[0].id)
 			p.market.statement(event{To: out.name, Must: "P47 P53", Want: "unknown_member"}, out)
+			p.market.requireDeafness(out)
 		}
 		for _, m := range append(joined, heir) {
 			m.Close()
