@@ -46,3 +46,12 @@ Its price is that later scenes no longer run beside two refused gateways. Run 4 
 - **The audit key's rules show only what the product's own readers do.** That no other program can open such a trade rests on the unit tests of the cryptography.
 
 In run 4 the judge noticed all 43 forgeries of the record, of which 20 are new.
+
+Two bugs were also planted in one build of 52f67fb9, which played `changing-rosters` at 4 dealers on seed 3. Both were caught, and no other rule broke.
+
+| The planted bug | What noticed it |
+|---|---|
+| Dealers serve the first eight trades to anybody | The regulator read them 15 times outside its grant, 11 of those before the first scene. One stranger's read at the end also failed to give `not_authorized` |
+| The office never repeats a void that has become whole | Seven watches passed a deal's ending in silence |
+
+The watch of a retired key in that scene is refused by the gateways, before it reaches the office. So the office's own refusal of such a watch is not checked.
