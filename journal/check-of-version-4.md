@@ -1,7 +1,7 @@
 # The check of version 4, in part
 
 A model that had written none of the system extended [the promise check](../promise-check/README.md) and [the list](../docs/promise-list.md), and ran it on one crowded machine, with files in memory.
-**No rule about safety broke: no trade was lost, forked, misread or shown to a stranger. This is not a whole check.** It covers three commits, none of them the last, and nothing ran at 64 dealers.
+**No rule about safety broke: no trade was lost, forked, misread or shown to a stranger. This is not a whole check.** It covers four commits, none of them the last, and nothing ran at 64 dealers.
 
 ## The runs
 
