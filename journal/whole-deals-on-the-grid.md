@@ -121,7 +121,7 @@ A deal took 4.6 ms of CPU in the dealers, 3.1 in the standbys, 1.4 in the gatewa
 - **Batches no longer wait to be sent,** at 15 ms where it was 305, and refusals as overloaded fell from 131,000 to 1,200. The three phases at the dealers did not move. They are the same at nearly every gateway, so they are not one machine's fault: see [what a batch waits for](what-a-batch-waits-for.md).
 - **The tail is the load's.** Half of the slowest 1% came from one late machine, and a fifth from the one that holds the busiest member, who makes 1,600 deals a second.
 - **The handover costs about 18 s of a median of 1.7 s.** Ordering paused for 582 ms, and 87,000 members were each refused once.
-- **The watchers now stay,** and an office on a good host held about 18,000 deals a second beside 50,000 of them. So it slowly fell behind, by 6 s at the end. The one that lost 44% of its cores held about 8,000, and set the p99.
+- **The watchers now stay,** and an office on a good host held about 18,000 deals a second beside 50,000 of them. So it slowly fell behind, by 6 s at the end. The one that lost 44% of its cores held about 8,000, and set the p99. The other two were not sampled, so the median of 17 s is not explained.
 
 ### A lost site
 
@@ -151,9 +151,28 @@ The runs do not separate the changes, whose own gains are in their own entries.
 
 So 2,000 a second now holds with room, and `crest` still misses its 1 s in every run. The dealers take more CPU, probably because they make more blocks with what the clients have left them.
 
+`site_outage` ran likewise at 3%, with 1ba477d6 as the new build. **It still misses its 2 s in every run, but now only at the return.**
+
+| Build | Worst p99 to the receipt, ms | To hearing, ms | The lost office's watchers heard again after, s | Single seconds' p99 at the cut | During it | At the return |
+|---|---|---|---|---|---|---|
+| Before | 4,829, 3,635, 3,188 | 6,826, 4,084, 3,977 | 45, 38, 40 | 3.6 to 4.8 s | 1.3 to 4.6 s | 3.3 to 5.5 s |
+| After | **2,513, 3,591, 2,094** | 3,303, **4,334**, 2,542 | 39, 39, 38 | 1.6 to 1.7 s | 0.8 to 1.2 s | 2.9 to 4.0 s |
+
+Those are of every other second. The same two builds played the scenes of `make test-collapse`, four at a time. Each figure is the worst 10 s, as a share of the capacity, and the limit is 80%.
+
+| Scene | Before | 1ba477d6 |
+|---|---|---|
+| `fivefold`, three times | **65, 79**, 88% | **77, 79**, 81% |
+| `cpu` | **48%** of 1,579 a second | **69%** of 877 |
+| `twice` | **72%** | 88% |
+| `stall` | 98% | 93% |
+
+So `fivefold` and `cpu` fail in both builds. The host kept 105 s of CPU from the new build's run of `cpu`, and 21 s from the old one's, so the two capacities cannot be compared.
+`calm`, `calm-no-roster`, `flood`, `silent`, `dead` and `slow` passed once in both. Beside a dead gateway the worst p99 fell from 1,196 to 353 ms.
+
 ## What stands in the way
 
 1. **The three phases at the dealers take 870 ms, against 145.** No tail can be under 1 s until the median is.
 2. **A pool's machine is three quarters full in calm,** and nearly half of that is the kernel and the tunnel. So spares, a handover or catching up each push it over.
-3. **Eight cores are too few for an office** that takes in every deal and serves 50,000 watchers.
-4. **Catching up does not yield to saving.**
+3. **Eight cores are too few for an office** that takes in every deal and serves 50,000 watchers. [An office at the crest](an-office-at-the-crest.md) counts them.
+4. **Catching up does not yield to saving.** [A site returns](a-site-returns.md) has the cause.
