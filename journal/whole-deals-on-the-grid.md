@@ -170,6 +170,15 @@ Those are of every other second. The same two builds played the scenes of `make 
 So `fivefold` and `cpu` fail in both builds. The host kept 105 s of CPU from the new build's run of `cpu`, and 21 s from the old one's, so the two capacities cannot be compared.
 `calm`, `calm-no-roster`, `flood`, `silent`, `dead` and `slow` passed once in both. Beside a dead gateway the worst p99 fell from 1,196 to 353 ms.
 
+`peak` ran against d4cfc1f8, cut to 35 s and 4,000 controllers who share one client, at 4,000 bare trades a second. The host kept 70 to 254 s of CPU from each run, so both builds were overloaded, and only the CPU says much.
+
+| Build | Worst p99, s | Dealers' µs a trade | Gateways' | Clients' |
+|---|---|---|---|---|
+| d4cfc1f8 | 12.8, 5.9, 5.0 | 4,717, 4,311, 4,159 | 516, 466, 464 | 2,437, 2,198, 2,216 |
+| 1ba477d6 | 11.4, 7.8, 3.6 | 4,504, 4,340, 4,000 | 469, 444, 423 | 2,936, 2,796, 2,628 |
+
+Nodes and gateways cost no more. **The shared client still costs 19 to 27% more than d4cfc1f8's,** so `peak` is not shown to be as fast on one machine.
+
 ## What stands in the way
 
 1. **The three phases at the dealers take 870 ms, against 145.** No tail can be under 1 s until the median is.
