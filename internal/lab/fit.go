@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/lab/load"
 	"tidewater.example/sealed/internal/lab/workload"
 )
 
@@ -23,7 +22,7 @@ const (
 	otherFiles = 512
 )
 
-func controllers(w *workload.Workload) int { return max(load.LeastControllers, w.Controllers) }
+func controllers(w *workload.Workload) int { return max(workload.LeastResidents, w.Controllers) }
 
 // A Plan is the least number of processes that can hold a workload's real clients and watches.
 type Plan struct{ LoadParts, Gateways int }
@@ -86,8 +85,8 @@ func fitsWithin(w *workload.Workload, limit int, have Plan) error {
 		return code.BadConfig.Errorf(tooFew, clients, need.Gateways, "gateways", limit, have.Gateways)
 	case have.LoadParts < need.LoadParts:
 		return code.BadConfig.Errorf(tooFew, clients, need.LoadParts, "parts of the load", limit, have.LoadParts)
-	case clients < load.LeastControllers*have.LoadParts:
-		return code.BadConfig.Errorf("each part of the load needs %d real clients, and there are %d for %d parts; use fewer parts", load.LeastControllers, clients, have.LoadParts)
+	case clients < workload.LeastResidents*have.LoadParts:
+		return code.BadConfig.Errorf("each part of the load needs %d real clients, and there are %d for %d parts; use fewer parts", workload.LeastResidents, clients, have.LoadParts)
 	}
 	return nil
 }

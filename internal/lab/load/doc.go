@@ -30,7 +30,8 @@
 // the grid needs five processes and four gateways. run starts as many, unless --parts or --gateways says otherwise,
 // and run and load both refuse too few. A run in which any process comes to its limit fails.
 //
-// Each part gets the same number of controllers, and nearly the same traffic. A part reads only trades that it
+// Each part gets the same number of controllers, and nearly the same traffic. But among ten parts or more, a controller
+// that is busier than a whole part should be has one almost to itself. A part reads only trades that it
 // sent, so a counterparty's read takes the trade nearest to the chosen age whose counterparty is in that part. If
 // there is none among the nearest 500, the author reads instead.
 //

@@ -121,24 +121,49 @@ func (w *Workload) ScheduledReads() iter.Seq[Read] {
 	}
 }
 
-// Homes returns, for each controller, the part of the load that runs its client. The
-// parts get the same number of controllers, and as nearly as may be the same traffic:
-// the busiest controller that is left goes to the least busy part that has room.
+// LeastResidents is how many controllers a part of the load needs, so that each trade has a stranger.
+const LeastResidents = 3
+
+// Homes returns, for each controller, the part of the load that runs its client. The parts get as
+// nearly as may be the same traffic: the busiest controller that is left goes to the least busy part that has room.
 func (w *Workload) Homes(controllers, parts int) []int {
-	homes, traffic, residents := make([]int, controllers), make([]float64, parts), make([]int, parts)
+	homes, traffic, room := make([]int, controllers), make([]float64, parts), w.rooms(controllers, parts)
 	for c := range homes {
 		home := -1
 		for part := range parts {
-			room := (controllers + parts - 1 - part) / parts
-			if residents[part] < room && (home < 0 || traffic[part] < traffic[home]) {
+			if room[part] > 0 && (home < 0 || traffic[part] < traffic[home]) {
 				home = part
 			}
 		}
 		homes[c] = home
-		residents[home]++
-		traffic[home] += math.Pow(float64(c+1), -w.SenderSkew)
+		room[home]--
+		traffic[home] += w.busyness(c)
 	}
 	return homes
+}
+
+func (w *Workload) busyness(controller int) float64 {
+	return math.Pow(float64(controller+1), -w.SenderSkew)
+}
+
+// rooms returns how many controllers each part runs. One that is busier than a part's fair share would
+// make its thousands of neighbours late, so it has as few as may be. At most one part in ten is given
+// over to that, which bounds the open files of the others. Those get the same number each.
+func (w *Workload) rooms(controllers, parts int) []int {
+	all, even := 0.0, controllers/parts
+	for c := range controllers {
+		all += w.busyness(c)
+	}
+	room := make([]int, 0, parts)
+	for len(room) < parts/10 && w.busyness(len(room)) > all/float64(parts) {
+		room = append(room, min(LeastResidents, even))
+		controllers -= room[len(room)-1]
+	}
+	for left := parts - len(room); left > 0; left-- {
+		room = append(room, (controllers+left-1)/left)
+		controllers -= room[len(room)-1]
+	}
+	return room
 }
 
 // ageSpan is how many trades count as the recent or the oldest ones.

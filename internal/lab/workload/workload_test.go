@@ -220,3 +220,22 @@ func TestHomesShareOutControllersAndTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBusiestControllersHavePartsAlmostToThemselves(t *testing.T) {
+	const controllers, parts = 200_000, 36
+	for skew, apart := range map[float64]int{0: 0, 1: 2, 1.3: 3} {
+		homes := (&Workload{SenderSkew: skew}).Homes(controllers, parts)
+		var residents [parts]int
+		for _, home := range homes {
+			residents[home]++
+		}
+		for part, n := range residents {
+			if part < apart && (n != LeastResidents || homes[part] != part) {
+				t.Errorf("with a skew of %v, part %d has %d controllers, and controller %d is in part %d", skew, part, n, part, homes[part])
+			}
+			if even := (controllers - apart*LeastResidents) / (parts - apart); part >= apart && n != even && n != even+1 {
+				t.Errorf("with a skew of %v, part %d has %d controllers, not about %d", skew, part, n, even)
+			}
+		}
+	}
+}
