@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,10 +19,16 @@ func (p *play) salvage() {
 	if err != nil {
 		return
 	}
+	err = p.keepLastReceipt()
+	p.record.saw("last receipt", "P67", err)
+	if err != nil {
+		return
+	}
 	kill(slices.Concat(p.all, p.office))
 	p.deleteSecrets()
 
-	salvage := []any{"salvage", "--genesis", p.path("genesis.json"), "--roster", p.path("roster.json"), "--deposit", p.path("deposit")}
+	salvage := []any{"salvage", "--genesis", p.path("genesis.json"), "--roster", p.path("roster.json"), "--deposit", p.path("deposit"),
+		"--receipt", p.path("last.receipt")}
 	for _, n := range p.nodes {
 		salvage = append(salvage, n.Dir)
 	}
@@ -47,6 +54,17 @@ func (p *play) salvage() {
 	output, err := sealed(slices.Concat(salvage, parts, keys)...)
 	e.Items = recordedLines(output)
 	p.record.end(e, err)
+}
+
+// keepLastReceipt writes that of the last trade which was settled, without which salvage calls no history whole.
+func (p *play) keepLastReceipt() error {
+	settled := recordedLines(must(os.ReadFile(p.path("settled.jsonl"))))
+	if len(settled) == 0 {
+		return errors.New("no trade was settled")
+	}
+	receipt, err := sealed("lookup", "--profile", p.path("members", settlement), settled[len(settled)-1].ID)
+	check(os.WriteFile(p.path("last.receipt"), receipt, 0o600))
+	return err
 }
 
 // fetchDeposit has the nodes give their newest deposit, and returns its epoch.

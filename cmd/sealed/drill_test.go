@@ -304,6 +304,7 @@ func (d *drill) salvage() {
 	d.run("mkdir first; cp -a left/utility-* first/; find first -name '*-*.*' ! -name '000000000-*' -type d -prune -exec rm -r {} +")
 	for reason, command := range map[string]string{
 		"no_audit_key":       withParts + firstKey + "left/*",
+		"no receipt is of":   withParts + bothKeys + "first/*",
 		"its end is missing": whole + "first/*", // the first volume alone
 	} {
 		if out := d.fails(reason, command); out == "" || out == settled || !strings.HasPrefix(settled, out) {

@@ -25,10 +25,10 @@ type salvageCommand struct {
 	AuditKey     []string   `sep:"none" placeholder:"FILE" help:"The file of an audit key. Repeat it for each that the ledger has had."`
 	LostAuditKey []auditKey `placeholder:"KEY" help:"An audit key that nobody has any more. Its trades pass if they are written off."`
 	Roster       string     `required:"" placeholder:"FILE" help:"The ledger's last roster, by which trades are named and judged."`
-	Receipt      []string   `sep:"none" placeholder:"PATH" help:"A receipt that the history must reach, or a folder of them. Give the latest that members have."`
+	Receipt      []string   `sep:"none" placeholder:"PATH" help:"A receipt that the history must reach, or a folder of them. Give the latest that members have. Without --to, one must be of the last block that has trades."`
 
 	From   uint64        `placeholder:"POSITION" help:"The first position to print."`
-	To     uint64        `placeholder:"POSITION" help:"The last position to print."`
+	To     uint64        `placeholder:"POSITION" help:"The last position to print. Give the history's last if no member has a later receipt, nor one of that block."`
 	Format settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
 	Books  string        `placeholder:"FILE" help:"In place of printing the trades, put them into this new database, for sealed statement --books."`
 
@@ -65,15 +65,18 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	} else {
 		end, err = c.print(ctx, plan, roster)
 	}
-	if err != nil || c.To != 0 {
-		return err
+	if err == nil && c.To == 0 || errors.Is(err, code.Unconfirmed) {
+		c.describeEnd(&end, roster)
 	}
-	fmt.Fprintf(os.Stderr, "The history ends at position %d, in block %d of %s, under roster %d. It has the trades of all %d receipts. Only a later receipt could show that there was more.\n",
-		end.End()-1, end.Height, time.UnixMilli(int64(end.TimeMs)).UTC().Format(time.RFC3339), end.Roster.Number, len(plan.Receipts))
+	return err
+}
+
+func (c *salvageCommand) describeEnd(end *ledger.Header, roster *client.Roster) {
+	fmt.Fprintf(os.Stderr, "The history ends at position %d, in block %d of %s, under roster %d.\n",
+		end.End()-1, end.Height, time.UnixMilli(int64(end.TimeMs)).UTC().Format(time.RFC3339), end.Roster.Number)
 	if roster.Ref() != end.Roster {
 		fmt.Fprintf(os.Stderr, "%s is roster %d, and not that one. Found a new ledger only on the roster that was last in force.\n", c.Roster, roster.Number)
 	}
-	return nil
 }
 
 // plan reads all but the folders.

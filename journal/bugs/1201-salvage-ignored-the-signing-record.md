@@ -8,6 +8,6 @@
 
 **Cause.** It took signs of later blocks only from the histories and archives themselves.
 
-**Fix.** A dealer signs only once it has the block before, so its record now counts as a sign of that block. The loss of the very last block from every folder still shows only in a receipt.
+**Fix.** A dealer signs only once it has the block before, so its record now counts as a sign of that block. The loss of the very last block from every folder shows only in a receipt, which salvage [now requires](1390-salvage-called-an-unwitnessed-end-whole.md).
 
 **Tests.** `TestAHistoryThatEndsBeforeItsDealersVotesIsNotWhole`.

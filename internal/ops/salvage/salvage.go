@@ -23,7 +23,7 @@ type Plan struct {
 	Keys    Keys
 
 	From, To uint64            // positions; zero for no bound
-	Receipts []*client.Receipt // verified; each must be found at its position
+	Receipts []*client.Receipt // verified; each must be found at its position, and without To one must be of the last block that has trades
 }
 
 // A run is a Plan under way.
@@ -35,6 +35,8 @@ type run struct {
 	listed     map[batch.ID]uint64     // the first height of each batch of the epoch
 	queue      []*job                  // begun, and not yet reported
 	writtenOff *ledger.Spans           // nil until it is needed, because it takes a pass over all blocks
+
+	traded, receipted uint64 // the heights of the last block that has trades, and of the last that has a receipt's trade
 }
 
 // Run hands take each trade in order, as settlement would give it. It returns the header of the last block that it came to.
@@ -59,6 +61,9 @@ func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end ledg
 			break
 		}
 		end = b.Header
+		if end.Trades > 0 {
+			r.traded = end.Height
+		}
 		if err := r.begin(ctx, b); err != nil {
 			return end, err
 		}
@@ -74,7 +79,8 @@ func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end ledg
 
 func (p *Plan) wants(first, last uint64) bool { return last >= p.From && (p.To == 0 || first <= p.To) }
 
-// unreached returns an error if something shows that the ledger went further than its end here.
+// unreached returns an error if the ledger may have gone further than its end here. Folders that all went back to
+// one backup look just like those of a ledger that ended then, so only a witness from outside them can rule that out.
 func (r *run) unreached(end *ledger.Header) error {
 	const advice = "so its end is missing; add the folders of more nodes, and above all of the last dealers"
 	switch last := end.End() - 1; {
@@ -84,6 +90,11 @@ func (r *run) unreached(end *ledger.Header) error {
 		return code.Damaged.Errorf("the history ends at position %d, before --to, %s", last, advice)
 	case end.Height == 0:
 		return code.Damaged.Errorf("the folders have no block of this ledger")
+	case last == 0:
+		return code.Unconfirmed.Errorf("the folders have no trade; if any member has a receipt, add the folders of more nodes")
+	case r.To == 0 && r.receipted < r.traded:
+		return code.Unconfirmed.Errorf("the history ends at position %d, but no receipt is of its last trades, so nothing shows that the folders have not all lost its end; "+
+			"give the latest receipt of every member with --receipt, or give --to %[1]d if you have learned from them that none has a later one", last)
 	}
 	return nil
 }
@@ -148,6 +159,7 @@ func (r *run) report(ctx context.Context, j *job, t *client.Trade) error {
 			return code.BadReceipt.Errorf("position %d has trade %v in block %d, but a receipt has trade %v there, in block %d; the order has forked, or that receipt is forged",
 				t.Position, t.ID, j.block.Header.Height, receipt.ID, receipt.Height)
 		}
+		r.receipted = j.block.Header.Height
 	}
 	if j.unopened != nil {
 		if !j.lost || !r.isWrittenOff(ctx, t.Position) {

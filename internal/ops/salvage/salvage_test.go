@@ -91,6 +91,19 @@ func (w *wreck) all() (bodies []string) {
 	return bodies
 }
 
+// witnessed returns a plan that has the receipt of the last trade.
+func (w *wreck) witnessed() salvage.Plan {
+	var last client.Receipt
+	for _, b := range w.Blocks {
+		for i, entry := range b.Body.Entries {
+			for index, position := range entry.Positions(b.FirstOf(i)) {
+				last = client.Receipt{ID: w.Manifests[entry.Certificate.Batch].ID(index), Position: position, Height: b.Header.Height}
+			}
+		}
+	}
+	return salvage.Plan{Receipts: []*client.Receipt{&last}}
+}
+
 // folder writes a node's history. A liar's has columns that pass their checksums, and are false.
 func (w *wreck) folder(seat int, blocks []*ledger.Block, lies bool) string {
 	dir := w.t.TempDir()
@@ -216,14 +229,14 @@ func TestEveryTradeIsSalvagedFromFoldersAndArchives(t *testing.T) {
 	all, folders := w.all(), w.folders(1, 3)
 	w.expect(salvage.Plan{}, folders, all[:unguarded], code.NoAuditKey)
 	w.keys.Audit = []*share.AuditSecret{share.NewAuditSecret(), audit}
-	w.expect(salvage.Plan{}, folders, all, "")
+	w.expect(w.witnessed(), folders, all, "")
 	w.expect(salvage.Plan{From: 2, To: 6}, folders, all[1:6], "")
 	w.expect(salvage.Plan{To: uint64(len(all) + 1)}, folders, all, code.Damaged)
 
 	// Operators end their volumes at different blocks. A liar's folder comes first, and the other has only the first blocks.
 	archives := []string{w.archive(0, 3), w.archive(2, 1)}
-	w.expect(salvage.Plan{}, archives, all, "")
-	w.expect(salvage.Plan{}, []string{w.folder(3, w.Blocks, true), w.folder(1, w.Blocks[:2], false), folders[0], archives[1]}, all, "")
+	w.expect(w.witnessed(), archives, all, "")
+	w.expect(w.witnessed(), []string{w.folder(3, w.Blocks, true), w.folder(1, w.Blocks[:2], false), folders[0], archives[1]}, all, "")
 	w.expect(salvage.Plan{}, []string{folders[0], folders[0], w.archive(1, 5), w.folder(3, w.Blocks, true)}, nil, code.Damaged)
 
 	w.keys.Vault = group.ScalarOf(1)
@@ -245,7 +258,7 @@ func TestAGapInTheArchivesStopsTheRun(t *testing.T) {
 	}
 	spoil(archives[0], "common")
 	spoil(archives[1], "seals")
-	w.expect(salvage.Plan{}, archives, w.all(), "")
+	w.expect(w.witnessed(), archives, w.all(), "")
 	spoil(archives[1], "common")
 	w.expect(salvage.Plan{}, archives, w.all()[:1], code.Damaged)
 	w.expect(salvage.Plan{From: 3}, archives, nil, code.Damaged)
@@ -260,12 +273,12 @@ func TestOnlyAWriteOffExcusesATradeThatCannotBeOpened(t *testing.T) {
 	w.order(lost, w.offer(nil, 1))
 	all := w.all()
 	w.expect(salvage.Plan{}, w.folders(0, 1), all[:1], code.Damaged)
-	w.expect(salvage.Plan{From: 4}, w.folders(0, 1), all[3:], "")
+	w.expect(salvage.Plan{From: 4, To: 4}, w.folders(0, 1), all[3:], "")
 
 	// The fourth is written off too, and can be opened all the same.
 	w.decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 2, Last: 4}}})
 	want := []string{all[0], "written off", "written off", all[3]}
-	w.expect(salvage.Plan{}, w.folders(0, 1), want, "")
+	w.expect(w.witnessed(), w.folders(0, 1), want, "")
 
 	// To forget an audit key's file is not to have lost the key.
 	key := share.NewAuditSecret().Public()
@@ -287,12 +300,29 @@ func TestEveryReceiptMustBeReached(t *testing.T) {
 	receipt := client.Receipt{ID: last.Manifest.ID(0), Position: 2, Height: b.Header.Height}
 	short := []string{w.folder(0, w.Blocks[:len(w.Blocks)-1], false), w.folder(1, w.Blocks[:len(w.Blocks)-1], false)}
 	with := func(r client.Receipt) salvage.Plan { return salvage.Plan{Receipts: []*client.Receipt{&r, &r}} }
-	w.expect(salvage.Plan{}, short, w.all()[:1], "")
 	w.expect(with(receipt), short, w.all()[:1], code.Damaged)
 	w.expect(with(receipt), w.folders(0, 1), w.all(), "")
 	w.expect(salvage.Plan{To: 1, Receipts: with(receipt).Receipts}, short, nil, code.BadConfig)
 	receipt.ID[9] ^= 1
 	w.expect(with(receipt), w.folders(0, 1), w.all()[:1], code.BadReceipt)
+}
+
+func TestAnEndThatNoReceiptShowsIsNotWhole(t *testing.T) {
+	w := newWreck(t, ledgertest.New(t, 4))
+	w.order()
+	w.expect(salvage.Plan{}, w.folders(0, 1), nil, code.Unconfirmed)
+	w.order(w.offer(nil, 1))
+	stale := w.witnessed()
+	w.order(w.offer(nil, 1))
+	backup := w.folders(0, 1)
+	w.order(w.offer(nil, 2))
+	w.order()
+	all := w.all()
+	w.expect(salvage.Plan{}, backup, all[:2], code.Unconfirmed)
+	w.expect(stale, backup, all[:2], code.Unconfirmed)
+	w.expect(w.witnessed(), backup, all[:2], code.Damaged)
+	w.expect(w.witnessed(), w.folders(0, 1), all, "")
+	w.expect(salvage.Plan{To: 4, Receipts: stale.Receipts}, w.folders(0, 1), all, "")
 }
 
 // signAt gives a folder the signing record of a dealer that has voted at a height.
@@ -313,7 +343,7 @@ func TestAHistoryThatEndsBeforeItsDealersVotesIsNotWhole(t *testing.T) {
 	last := w.order(w.offer(nil, 1)).Header.Height
 	folders := w.folders(0, 1)
 	w.signAt(folders[0], last+1) // which may never have been sealed
-	w.expect(salvage.Plan{}, folders, w.all(), "")
+	w.expect(w.witnessed(), folders, w.all(), "")
 	w.signAt(folders[1], last+2)
 	w.expect(salvage.Plan{}, folders, w.all(), code.Damaged)
 	w.expect(salvage.Plan{To: 1}, folders, w.all(), "")
@@ -379,7 +409,7 @@ func BenchmarkSalvage(b *testing.B) {
 	}
 	folders, all := w.folders(slices.Collect((quorum.Size(22).All() << 42).Each())...), w.all()
 	for b.Loop() {
-		w.expect(salvage.Plan{}, folders, all, "")
+		w.expect(w.witnessed(), folders, all, "")
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*batches*trades), "µs/trade")
 }
