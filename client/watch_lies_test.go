@@ -143,6 +143,24 @@ func TestAnOfficeCannotForgeAWatch(t *testing.T) {
 	}
 }
 
+func TestAWatchCountsADealOnceThoughTheOfficeHidesTheRepeat(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	first := g.accept(g.propose())
+	g.accept(g.propose())
+	g.accept(first, nil)
+	r := g.records() // none of which says that it repeats another
+	for name, repeat := range map[string]frames{"in order": r[2], "as returned": withRecord(r[2], func(r *officeapi.Record) { r.Returned = true })} {
+		contact := g.scriptedOffice(0, func(*officeapi.Watch) frames {
+			return append(slices.Concat(r[0], r[1], repeat), &officeapi.Pong{Position: 3})
+		})
+		h := hearUntil(t, office.New(g.member(2), contact).Watch(office.Cursor{}), current)
+		if len(h.items) != 3 || h.items[0].Repeats+h.items[1].Repeats != 0 || h.items[2].Repeats != 1 {
+			t.Errorf("%s: the watch gives %v and %v, and does not mark the third alone", name, h.positions(), h.err)
+		}
+	}
+}
+
 func TestAWatchLeavesAnOfficeThatFailsAndMissesNothing(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)

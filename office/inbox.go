@@ -142,6 +142,7 @@ func nextWave(width int, took time.Duration) int {
 func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {
 		width := leastWave
+		var given accepted
 		for page, err := range c.List(ctx, q) {
 			if err != nil {
 				yield(nil, err)
@@ -152,6 +153,9 @@ func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 				items, errs := c.checkAll(ctx, page[:min(width, len(page))])
 				page, width = page[len(items):], nextWave(width, time.Since(began))
 				for i, err := range errs {
+					if err == nil {
+						given.mark(items[i])
+					}
 					if !yield(items[i], err) || err != nil {
 						return
 					}

@@ -37,6 +37,7 @@ func (s *session) verify(ctx context.Context) error {
 				return ErrBadInbox.Errorf("the office sends position %d out of order", item.Place())
 			}
 			if s.watch.progress.admit(item) {
+				s.watch.accepted.mark(item)
 				s.items = append(s.items, item)
 			}
 		}

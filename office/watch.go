@@ -20,6 +20,7 @@ const ErrExpiredCursor = code.ExpiredCursor
 type News struct {
 	// Items are the member's trades, verified, in the order of their Place but for those that are Returned.
 	// A deal is live only if it has neither Repeats nor EndedBy. What ends it later comes as an item of its own.
+	// A watch itself marks the repeat of a deal that it has given. For one from before its cursor, Repeats is the office's word.
 	Items []*Item
 	// Gap has the trades that would be Returned or Amended items, but whose proofs the office no longer keeps. With Watch.ReadExpired there are none.
 	Gap Gap
@@ -55,6 +56,7 @@ type Watch struct {
 	progress  progress
 	rosters   rosterFetcher
 	judge     deal.BatchJudge
+	accepted  accepted
 	vainMoves int // see lag
 }
 

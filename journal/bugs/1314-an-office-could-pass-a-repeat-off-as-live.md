@@ -10,6 +10,6 @@
 
 **Fix.** A watch remembers each deal that it has given, until a later deal's block is past its expiry, and marks any other acceptance as a repeat.
 
-**What is left.** A new watch knows nothing of the deals before its cursor, and Go's watch takes `Repeats` from the office. So a controller should keep its deliveries by the deal's ID, as [the guide](../../docs/billing.md#hear-of-deals) says.
+**What is left.** A new watch knows nothing of the deals before its cursor. Go's watch got the same fix as [1391](1391-go-took-repeats-on-the-offices-word.md). So a controller should keep its deliveries by the deal's ID, as [the guide](../../docs/billing.md#hear-of-deals) says.
 
 **Test.** `TestTypeScriptCountsADealOnceThoughTheOfficeHidesTheRepeat`.

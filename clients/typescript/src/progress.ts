@@ -43,9 +43,9 @@ export class Accepted {
 
   /** Returns an item that is marked as a repeat if it is one. Only a returned item can come before those that have been given. */
   mark(item: Item): Item {
-    if (item.kind !== "deal" || item.returned) return item;
+    if (item.kind !== "deal") return item;
     const first = this.#first.get(item.deal);
-    if (first) return { ...item, live: false, repeats: item.repeats || first.position };
+    if (first && first.position < item.position) return { ...item, live: false, repeats: item.repeats || first.position };
     if (this.#first.size >= this.#sweepAt) this.#forgetExpired(item.time);
     this.#first.set(item.deal, { position: item.position, expires: item.terms.expires });
     return item;

@@ -41,6 +41,7 @@ test("a deal is remembered until a later one's block shows that it has expired",
   for (let position = 2; position < 100; position++) mark(position, `short ${position}`, position + 1);
   assert.deepEqual(mark(100, "long", 1000), [false, 1]);
   assert.deepEqual(mark(1, "long", 1000, true), [true, 0]);
+  assert.deepEqual(mark(100, "long", 1000, true), [false, 1]);
   assert.deepEqual(mark(101, "short 2", 3), [true, 0]); // forgotten, since a real one would have been refused as expired
 });
 
