@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/profiles"
@@ -178,7 +179,7 @@ func (m *Member) startOf(ctx context.Context, roster uint64, late *ledger.Header
 		return start, nil
 	}
 	if l.starts.searching.Acquire(ctx, 1) != nil {
-		return profiles.RosterStart{}, outOfTime(ctx, "before the member's cards were dated")
+		return profiles.RosterStart{}, failover.OutOfTime(ctx, "before the member's cards were dated")
 	}
 	defer l.starts.searching.Release(1)
 	if start, ok := known(); ok {
@@ -219,7 +220,7 @@ func (m *Member) searchStart(ctx context.Context, roster uint64, late *ledger.He
 // versionOf returns the version of the protocol in an epoch.
 func (m *Member) versionOf(ctx context.Context, epoch uint64) (uint32, error) {
 	l := m.ledger
-	return anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (version uint32, err error) {
+	return anyGateway(ctx, m, listing, func(ctx context.Context, g *gateway) (version uint32, err error) {
 		err = l.knowing(ctx, g, m.credential, func() error {
 			c, err := l.verifier.Committee(epoch)
 			if err == nil {

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/net/failover"
 )
 
 // Find yields the trades that bear the member's tag, in order, from a position on. It ends as Settle does.
@@ -80,7 +81,7 @@ type match struct {
 // A reader of a trade of the first form can save another with the same secret, and so the same
 // tags. Only a trade whose R has been seen before is therefore read, to see whose it is.
 func (m *Member) find(ctx context.Context, from uint64, follow bool, wanted marker) iter.Seq2[Entry, error] {
-	work := func(ctx context.Context, _ *congestion, b *block, entry int) ([]match, error) {
+	work := func(ctx context.Context, _ *failover.Congestion, b *block, entry int) ([]match, error) {
 		return m.findIn(ctx, b, entry, from, wanted)
 	}
 	return func(yield func(Entry, error) bool) {
@@ -133,7 +134,7 @@ func (m *Member) findIn(ctx context.Context, b *block, entry int, from uint64, w
 	}
 	position := max(from, b.FirstOf(entry))
 	for some := range slices.Chunk(trades, scanTogether) {
-		if err := outOfTime(ctx, "before every trade was tried"); err != nil {
+		if err := failover.OutOfTime(ctx, "before every trade was tried"); err != nil {
 			return nil, err
 		}
 		marks := make([]bool, len(some))

@@ -11,13 +11,15 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 const (
 	// handoverPageTarget is how long a page of handovers should take at most.
-	handoverPageTarget = callTimeout / 2
+	handoverPageTarget = failover.CallTimeout / 2
 
 	// standBackRounds bounds the rest of a gateway whose page another had brought first, in multiples of that page's time.
 	standBackRounds = 8
@@ -42,8 +44,8 @@ func (f *committeeFetch) learn(ctx context.Context, epoch uint64) error {
 	if _, err := v.Committee(epoch); err == nil && epoch > 0 {
 		return nil // a fetch ended just before this one began
 	}
-	data, err := largeCall(ctx, f.ledger, f.from, func(ctx context.Context) ([]byte, error) {
-		return f.from.api.Committee(ctx, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
+	data, err := failover.LargeCall(ctx, f.ledger.pool, f.from, func(ctx context.Context) ([]byte, error) {
+		return f.from.API.Committee(ctx, f.as, &api.CommitteeRequest{Epoch: epoch, KnownEpoch: v.Latest().Epoch})
 	})
 	if err != nil {
 		return f.failed(err)
@@ -71,7 +73,7 @@ func (f *committeeFetch) learn(ctx context.Context, epoch uint64) error {
 
 // failed returns what all who share the fetch are told of a gateway's error.
 func (f *committeeFetch) failed(err error) error {
-	if refusesMember(err) {
+	if failover.RefusesMember(err) {
 		f.refusal = err
 	}
 	if errors.Is(err, code.Overloaded) {
@@ -82,14 +84,14 @@ func (f *committeeFetch) failed(err error) error {
 
 // nextPage is the ledger.Walk of the fetch.
 func (f *committeeFetch) nextPage(ctx context.Context, goal uint64) error {
-	call, cancel := context.WithTimeout(ctx, callTimeout)
+	call, cancel := context.WithTimeout(ctx, failover.CallTimeout)
 	defer cancel()
 	l, stride := f.ledger, f.ledger.strideOf(f.from)
 	pinned, began := l.verifier.Pin().Epoch, time.Now()
 	if pinned >= goal-1 {
 		return nil
 	}
-	page, err := f.from.api.Page(call, f.as, &api.CommitteeRequest{KnownEpoch: pinned, Epoch: stride.End(pinned, goal-1), GoalEpoch: goal})
+	page, err := f.from.API.Page(call, f.as, &api.CommitteeRequest{KnownEpoch: pinned, Epoch: stride.End(pinned, goal-1), GoalEpoch: goal})
 	took := time.Since(began)
 	stride.Took(took, err)
 	if err != nil {
@@ -124,7 +126,7 @@ func (l *Ledger) cross(data []byte) error {
 func (l *Ledger) standBack(ctx context.Context, goal uint64, pageTime time.Duration) {
 	for range standBackRounds {
 		pinned := l.verifier.Pin().Epoch
-		if pinned >= goal-1 || !outlasts(ctx, pageTime) || l.verifier.Pin().Epoch == pinned {
+		if pinned >= goal-1 || !retry.Sleep(ctx, pageTime) || l.verifier.Pin().Epoch == pinned {
 			return
 		}
 	}
@@ -134,11 +136,11 @@ func (l *Ledger) standBack(ctx context.Context, goal uint64, pageTime time.Durat
 // a newcomer for hours with true handovers. Each question takes a token, which a prompt answer returns.
 func (f *committeeFetch) seekAnchors(ctx context.Context) {
 	l := f.ledger
-	for wait := l.options.Patience; outlasts(ctx, min(wait, anchorInterval)); wait = anchorInterval {
-		others := slices.DeleteFunc(slices.Clone(l.inUse()), func(g *gateway) bool { return g == f.from })
+	for wait := l.options.Patience; retry.Sleep(ctx, min(wait, anchorInterval)); wait = anchorInterval {
+		others := slices.DeleteFunc(slices.Clone(l.pool.InUse()), func(g *gateway) bool { return g == f.from })
 		for _, i := range random.Shared.Perm(len(others)) {
-			for !l.budget.take(0, time.Now()) {
-				if !outlasts(ctx, l.pullInterval()) {
+			for !l.pool.Budget.Take(0, time.Now()) {
+				if !retry.Sleep(ctx, l.pullInterval()) {
 					return
 				}
 			}
@@ -149,24 +151,16 @@ func (f *committeeFetch) seekAnchors(ctx context.Context) {
 
 func (f *committeeFetch) askForAnchor(ctx context.Context, g *gateway) {
 	l, began := f.ledger, time.Now()
-	_, err, _ := g.following.Do("anchor", func() (any, error) {
-		page, err := largeCall(ctx, f.ledger, g, func(ctx context.Context) ([]byte, error) {
-			return g.api.Page(ctx, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
+	_, err, _ := l.notesOn(g).following.Do("anchor", func() (any, error) {
+		page, err := failover.LargeCall(ctx, f.ledger.pool, g, func(ctx context.Context) ([]byte, error) {
+			return g.API.Page(ctx, f.as, &api.CommitteeRequest{KnownEpoch: l.verifier.Pin().Epoch, GoalEpoch: math.MaxUint64})
 		})
 		if err != nil || len(page) == 0 {
 			return nil, err
 		}
 		return nil, l.cross(page)
 	})
-	if !shed(err) && time.Since(began) < l.options.Patience {
-		l.budget.credit(1, time.Now())
+	if !failover.Shed(err) && time.Since(began) < l.options.Patience {
+		l.pool.Budget.Credit(1, time.Now())
 	}
-}
-
-// outlasts waits for d, and reports whether ctx is still live then.
-func outlasts(ctx context.Context, d time.Duration) bool {
-	wait, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	<-wait.Done()
-	return ctx.Err() == nil
 }

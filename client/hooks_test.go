@@ -48,12 +48,12 @@ func (d *Draft) IsSplit() bool {
 
 // TakeReceipt does what a call does with a gateway's answer.
 func (m *Member) TakeReceipt(ctx context.Context, id ID, proof []byte) (*Receipt, error) {
-	return m.ledger.receiptFrom(ctx, m.ledger.inUse()[0], m.credential, id, proof)
+	return m.ledger.receiptFrom(ctx, m.ledger.pool.InUse()[0], m.credential, id, proof)
 }
 
 // FindInFirstEntry fetches the first trade's block within one context, and searches it within another.
 func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry, error) {
-	blocks, err := m.blocksFrom(fetching, m.ledger.inUse()[0], &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: 1}})
+	blocks, err := m.blocksFrom(fetching, m.ledger.pool.InUse()[0], &api.BlocksRequest{From: &api.BlocksRequest_Position{Position: 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -66,10 +66,12 @@ func (m *Member) FindInFirstEntry(fetching, searching context.Context) ([]Entry,
 }
 
 // SpendAllTokens leaves the Ledger as trades that are shed for a while do.
-func (l *Ledger) SpendAllTokens() { l.budget.credit(-l.budget.balance(time.Now()), time.Now()) }
+func (l *Ledger) SpendAllTokens() {
+	l.pool.Budget.Credit(-l.pool.Budget.Balance(time.Now()), time.Now())
+}
 
 // Tokens returns the balance of the Ledger's budget.
-func (l *Ledger) Tokens() float64 { return l.budget.balance(time.Now()) }
+func (l *Ledger) Tokens() float64 { return l.pool.Budget.Balance(time.Now()) }
 
 // SkipFirstProof has the Ledger save as if it had a header that names no roster.
 func (l *Ledger) SkipFirstProof() {
@@ -82,3 +84,16 @@ func (l *Ledger) Idle(d time.Duration) { l.lease.since.Store(new(l.lease.since.L
 
 // ReadAhead sets how many entries and blocks the ledger's streams read ahead.
 func (l *Ledger) ReadAhead(steps int) { l.streamSteps = steps }
+
+// NeverMoveOn keeps the Ledger to its first gateway, so that a test sees the effect of shunning alone.
+func (l *Ledger) NeverMoveOn() { l.pool.StayUntil(time.Now().Add(24 * time.Hour)) }
+
+// OpenTipBatch stands for a call that opens a batch. Its context ends when abandon is called.
+func (m *Member) OpenTipBatch() (abandon func()) {
+	b, _, _ := m.tips.join(false)
+	return func() {
+		m.tips.close()
+		b.abandoned = true
+		m.tips.finish(b, nil, 0)
+	}
+}

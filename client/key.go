@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/monotonic"
 	"tidewater.example/sealed/internal/crypto/share"
 )
 
@@ -34,7 +35,7 @@ func NewKey() string { return newKey(time.Now(), "") }
 // member was replaced, it dates the key up to ten minutes ahead, so that the order is not refused with ErrLostKey.
 func (m *Member) NewKey() string {
 	now := m.ledger.now()
-	return newKey(later(now, m.pastLostCards(now)), m.ledger.KeyMark())
+	return newKey(monotonic.Later(now, m.pastLostCards(now)), m.ledger.KeyMark())
 }
 
 func newKey(t time.Time, mark string) string {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/sealed/internal/net/failover"
 )
 
 // maxLeaseTerm is how long a Ledger splits for a committee after it last had proof that this one sat, unless a round is shorter.
@@ -62,7 +64,7 @@ func (l *lease) await(ctx context.Context, g *gateway, patience time.Duration, a
 		case <-other.(context.Context).Done():
 			l.asking.CompareAndDelete(g, other)
 		case <-ctx.Done():
-			return outOfTime(ctx, "before the roster in force was known")
+			return failover.OutOfTime(ctx, "before the roster in force was known")
 		}
 	}
 	return nil
@@ -88,7 +90,7 @@ func (m *Member) takeLease(ctx context.Context, id *ID) (*Receipt, error) {
 	if m.ledger.lease.holds() {
 		return nil, nil
 	}
-	return anyGateway(ctx, m, policy{duty: saving}, func(ctx context.Context, g *gateway) (*Receipt, error) {
+	return anyGateway(ctx, m, saving, func(ctx context.Context, g *gateway) (*Receipt, error) {
 		return m.savedDespite(ctx, g, id, m.leaseAt(ctx, g))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/random"
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/committee"
 )
 
@@ -40,7 +41,7 @@ func (l *Ledger) heedNotice(g *gateway, as *api.Credential, within time.Duration
 	if epoch := l.verifier.Latest().Epoch; l.hints.heeded.Swap(epoch) == epoch {
 		return
 	}
-	if !l.budget.take(1, time.Now()) {
+	if !l.pool.Budget.Take(1, time.Now()) {
 		l.hints.heeded.Store(0)
 		return
 	}
@@ -55,9 +56,9 @@ func (l *Ledger) heedNotice(g *gateway, as *api.Credential, within time.Duration
 
 // fetchHint reports no failure, since a member without a hint only takes a round trip more.
 func (l *Ledger) fetchHint(g *gateway, as *api.Credential) {
-	ctx, cancel := context.WithTimeout(l.watch.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(l.watch.ctx, failover.CallTimeout)
 	defer cancel()
-	data, err := g.api.Committee(ctx, as, &api.CommitteeRequest{Hint: true})
+	data, err := g.API.Committee(ctx, as, &api.CommitteeRequest{Hint: true})
 	c := new(committee.Committee)
 	if err != nil || wire.Unmarshal(data, c) != nil || c.Epoch != l.verifier.Latest().Epoch+1 {
 		return

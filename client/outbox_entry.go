@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/sale"
 	"tidewater.example/sealed/internal/storage/queue"
 )
@@ -123,7 +124,7 @@ func write(tx *queue.Tx, key string, e entry) (_ *entry, err error) {
 
 // transact runs a function on the queue, and gives its error a code.
 func transact[T any](ctx context.Context, o *Outbox, run func(*queue.Tx) (T, error)) (T, error) {
-	ctx, cancel := o.member.timed(ctx)
+	ctx, cancel := o.member.calls.Timed(ctx)
 	defer cancel()
 	result, err := queue.Do(ctx, o.log, run)
 	return result, o.explain(ctx, err)
@@ -135,7 +136,7 @@ func (o *Outbox) explain(ctx context.Context, err error) error {
 	case err == nil || coded:
 		return err
 	case ctx.Err() != nil && errors.Is(err, ctx.Err()):
-		return outOfTime(ctx, fmt.Sprintf("while it waited for the outbox in %s, whose disk is slow or whose lock another process holds", o.where))
+		return failover.OutOfTime(ctx, fmt.Sprintf("while it waited for the outbox in %s, whose disk is slow or whose lock another process holds", o.where))
 	case errors.Is(err, queue.ErrNewer):
 		return code.TooOld.Errorf("the outbox in %s is of a later build; use that build", o.where)
 	case queue.IsFull(err):

@@ -152,7 +152,7 @@ func (o *Outbox) Send(ctx context.Context, q Queued) (_ *Receipt, repeated bool,
 
 // sendQueued is Send. Unless watched is set, a refusal stays listed only if the entry came by Add.
 func (o *Outbox) sendQueued(ctx context.Context, q Queued, watched bool) (_ *Receipt, repeated bool, _ error) {
-	ctx, cancel := o.member.timed(ctx)
+	ctx, cancel := o.member.calls.Timed(ctx)
 	defer cancel()
 	e, err := transact(ctx, o, func(tx *queue.Tx) (*entry, error) { return o.read(tx, q.Key) })
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -164,13 +165,13 @@ func (s *settlement) followToEnd(ctx context.Context, yield func(*Trade) bool) e
 func (m *Member) awaitDatedTip(ctx context.Context, t time.Time) *ledger.Header {
 	patience := m.ledger.options.Patience
 	for time.Until(t) > 0 { // in short waits, since the clock may be set meanwhile
-		if !outlasts(ctx, min(time.Until(t), patience)) {
+		if !retry.Sleep(ctx, min(time.Until(t), patience)) {
 			return nil
 		}
 	}
 	for {
 		tip, err := m.datedTip(ctx, t)
-		if err == nil || !outlasts(ctx, patience) {
+		if err == nil || !retry.Sleep(ctx, patience) {
 			return tip
 		}
 	}

@@ -110,7 +110,7 @@ var errListArrived = errors.New("the key must be held against the new list")
 
 // run returns a receipt exactly if its error is nil or final.
 func (p *placement) run(ctx context.Context) (*Receipt, error) {
-	ctx, stop := p.member.timed(ctx)
+	ctx, stop := p.member.calls.Timed(ctx)
 	defer stop()
 	receipt, err := p.place(ctx)
 	if r, refused := errors.AsType[refusal](err); refused {

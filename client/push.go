@@ -28,7 +28,7 @@ func (m *Member) Handover(ctx context.Context, epoch uint64) (push.Handover, err
 	}
 	c, err := l.verifier.Committee(epoch)
 	if err != nil {
-		c, err = anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (c *ledger.ProvenCommittee, err error) {
+		c, err = anyGateway(ctx, m, listing, func(ctx context.Context, g *gateway) (c *ledger.ProvenCommittee, err error) {
 			err = l.knowing(ctx, g, m.credential, func() (err error) {
 				c, err = l.verifier.Committee(epoch)
 				return err
@@ -173,7 +173,7 @@ func (r *PushReader) confirm(ctx context.Context, naming *ledger.Header) error {
 		r.fruitless = 0 // the caller backs off before it connects again
 		return code.Unavailable.Errorf("the office keeps sending old committees that bring the member no trade")
 	}
-	_, err := anyGateway(ctx, r.member, policy{duty: reading}, func(ctx context.Context, g *gateway) (struct{}, error) {
+	_, err := anyGateway(ctx, r.member, reading, func(ctx context.Context, g *gateway) (struct{}, error) {
 		return struct{}{}, r.member.confirm(ctx, g, naming, math.MaxUint64)
 	})
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -12,11 +13,11 @@ import (
 // proves the later one, and returns the later header instead of h. An honest gateway
 // gives that of the tip, so one from before the pin has to be confirmed, unless it moved the pin.
 func (m *Member) registry(ctx context.Context, g *gateway, h *ledger.Header) (record *ledger.RegistryRecord, at *ledger.Header, err error) {
-	data, err := largeCall(ctx, m.ledger, g, func(ctx context.Context) ([]byte, error) { return g.api.Registry(ctx, m.credential, h.Height) })
+	data, err := failover.LargeCall(ctx, m.ledger.pool, g, func(ctx context.Context) ([]byte, error) { return g.API.Registry(ctx, m.credential, h.Height) })
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, failover.CallTimeout)
 	defer cancel()
 	var proof ledger.RegistryProof
 	if err := wire.Unmarshal(data, &proof); err != nil {

@@ -55,7 +55,7 @@ func TestAGatewayCannotForgeOrRollBackTheGrants(t *testing.T) {
 		valid bool
 	}{"the known block's": {known, true}, "a later one": {newer, true}, "an earlier one": {older, false}, "a grant left out": {emptied, false}, "a header to match": {unsealed, false}} {
 		served.proof.Store(&c.proof)
-		record, at, err := l.Member(chain.Member).registry(t.Context(), l.gateways[0], &known.Header)
+		record, at, err := l.Member(chain.Member).registry(t.Context(), l.pool.InUse()[0], &known.Header)
 		if (err == nil) != c.valid || c.valid && (*at != c.proof.Header || record.Decrees != c.proof.Record.Decrees) {
 			t.Errorf("%s: %v", name, err)
 		}

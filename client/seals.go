@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -65,7 +66,7 @@ func (l *Ledger) sealForBlock(ctx context.Context, height uint64) []byte {
 }
 
 func (l *Ledger) sealFor(ctx context.Context, asksAbout func(*lastBlock) bool) []byte {
-	if ctx.Value(showingSealsKey{}) == nil {
+	if ctx.Value(showingSealsKey{}) == nil && !failover.WasUnavailable(ctx) {
 		return nil
 	}
 	latest, b := l.verifier.LatestProven(), &l.lastBlock

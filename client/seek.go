@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -67,7 +68,7 @@ func (m *Member) datedTip(ctx context.Context, t time.Time) (*ledger.Header, err
 
 // datedBlock repeats an attempt to get a late block's header, until that is dated t or later.
 func (m *Member) datedBlock(ctx context.Context, t time.Time, latest func(context.Context, *gateway) (*ledger.Header, error)) (*ledger.Header, error) {
-	waiting, stop := m.timed(ctx)
+	waiting, stop := m.calls.Timed(ctx)
 	defer stop()
 	patience := m.ledger.options.Patience
 	for turn, pause := 0, patience/32; ; turn, pause = turn+1, min(2*pause, patience) {
@@ -79,9 +80,9 @@ func (m *Member) datedBlock(ctx context.Context, t time.Time, latest func(contex
 		if time.Until(t) > patience {
 			return nil, notYet(tip, t)
 		}
-		gateways := m.ledger.inUse() // they take turns, since a liar can drop the request
+		gateways := m.ledger.pool.InUse() // they take turns, since a liar can drop the request
 		m.askForBlock(waiting, gateways[turn%len(gateways)], t)
-		if !outlasts(waiting, pause) {
+		if !retry.Sleep(waiting, pause) {
 			return nil, notYet(tip, t)
 		}
 	}
@@ -97,12 +98,12 @@ func (m *Member) askForBlock(ctx context.Context, g *gateway, t time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, m.ledger.options.Patience)
 	defer cancel()
 	challenge, roundedUp := attest.NewChallenge(), t.Add(time.Millisecond-1).UnixMilli()
-	_, _ = g.api.TipRequest(ctx, m.credential, &api.TipRequest{Challenge: challenge[:], WantedTimeMs: uint64(roundedUp)})
+	_, _ = g.API.TipRequest(ctx, m.credential, &api.TipRequest{Challenge: challenge[:], WantedTimeMs: uint64(roundedUp)})
 }
 
 // headerAt returns that of the block at a height.
 func (m *Member) headerAt(ctx context.Context, height uint64) (*ledger.Header, error) {
-	return anyGateway(ctx, m, policy{duty: listing}, func(ctx context.Context, g *gateway) (*ledger.Header, error) {
+	return anyGateway(ctx, m, listing, func(ctx context.Context, g *gateway) (*ledger.Header, error) {
 		since := m.ledger.verifier.Pin().Epoch
 		blocks, err := m.blocksFrom(ctx, g, &api.BlocksRequest{From: &api.BlocksRequest_Height{Height: height}, Limit: 1, MaxBytes: 1}) // with no manifests
 		if err != nil {

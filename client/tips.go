@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
@@ -67,7 +69,7 @@ func (t *tipBatches) awaitOverdue(ctx context.Context, patience time.Duration) {
 		}
 		select {
 		case <-b.done:
-		case <-time.After(stuckAfter*patience - age):
+		case <-time.After(failover.StuckAfter*patience - age):
 		case <-hurried:
 		case <-ctx.Done():
 		}
@@ -103,13 +105,13 @@ func (t *tipBatches) finish(b *tipBatch, tip *ledger.Header, took time.Duration)
 
 // freshTip returns a header after which no block was sealed when it was called. The caller must not change it.
 func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
-	ctx, stop := m.timed(ctx)
+	ctx, stop := m.calls.Timed(ctx)
 	defer stop()
-	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, policy{duty: proving}, m.awaitedTip) }
-	b, opened, wait := m.tips.join(m.windows[saving].backlogged())
+	ask := func() (*ledger.Header, error) { return anyGateway(ctx, m, proving, m.awaitedTip) }
+	b, opened, wait := m.tips.join(m.calls.Backlogged(failover.Saving))
 	for !opened {
 		stopHurrying := b.hurryInTime(ctx)
-		tip, abandoned := b.await(ctx, m.delay)
+		tip, abandoned := b.await(ctx, m.calls.Delay)
 		stopHurrying()
 		if tip != nil {
 			return tip, nil
@@ -117,12 +119,12 @@ func (m *Member) freshTip(ctx context.Context) (*ledger.Header, error) {
 		if !abandoned || ctx.Err() != nil {
 			return ask() // for an error and reports of its own
 		}
-		b, opened, wait = m.tips.join(m.windows[saving].backlogged())
+		b, opened, wait = m.tips.join(m.calls.Backlogged(failover.Saving))
 	}
 	stopHurrying := b.hurryInTime(ctx)
 	defer stopHurrying()
 	pause(ctx, wait)
-	for waits := 1; waits < backloggedTipGaps && m.windows[saving].backlogged(); waits++ {
+	for waits := 1; waits < backloggedTipGaps && m.calls.Backlogged(failover.Saving); waits++ {
 		pause(ctx, backloggedTipGap)
 	}
 	m.tips.awaitOverdue(ctx, m.ledger.options.Patience)
@@ -139,7 +141,7 @@ func pause(ctx context.Context, wait time.Duration) {
 		wait = min(wait, time.Until(deadline)/(2*backloggedTipGaps))
 	}
 	if wait > 0 {
-		outlasts(ctx, wait)
+		retry.Sleep(ctx, wait)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/net/failover"
 	"tidewater.example/sealed/internal/storage/oldrefs"
 )
 
@@ -98,7 +99,7 @@ func (s *oldSearch) scan(ctx context.Context, slips []oldrefs.Slip) error {
 			named[slip.ID] = true
 		}
 	}
-	work := func(ctx context.Context, _ *congestion, b *block, entry int) ([]oldEntry, error) {
+	work := func(ctx context.Context, _ *failover.Congestion, b *block, entry int) ([]oldEntry, error) {
 		if b.manifests[entry].Header.Form == share.KeyedForm {
 			return []oldEntry{{keyed: true}}, nil
 		}
@@ -107,7 +108,7 @@ func (s *oldSearch) scan(ctx context.Context, slips []oldrefs.Slip) error {
 			return nil, err
 		}
 		if reads.Acquire(ctx, 1) != nil {
-			return nil, outOfTime(ctx, "before the member's trades were read")
+			return nil, failover.OutOfTime(ctx, "before the member's trades were read")
 		}
 		defer reads.Release(1)
 		trades := make([]oldrefs.Trade, len(found))
@@ -161,7 +162,7 @@ func (s *oldSearch) judge(ctx context.Context, ids []ID) error {
 	group.SetLimit(oldReadsAtOnce)
 	for _, id := range ids {
 		group.Go(func() error {
-			if err := outOfTime(ctx, "before every slip was looked up"); err != nil {
+			if err := failover.OutOfTime(ctx, "before every slip was looked up"); err != nil {
 				return err
 			}
 			t, err := s.examine(ctx, id)

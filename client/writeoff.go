@@ -48,7 +48,7 @@ func (m *Member) rebuild(ctx context.Context, g *gateway, job *rebuildJob, key *
 		job.lost, job.provenAt = lost, time.Now()
 	}
 	waited := time.Since(job.provenAt) > confirmation*m.ledger.options.Patience
-	untried := slices.ContainsFunc(m.ledger.inUse(), func(g *gateway) bool { return !job.failed[g] })
+	untried := slices.ContainsFunc(m.ledger.pool.InUse(), func(g *gateway) bool { return !job.failed[g] })
 	if job.lost != nil && (!untried || waited) {
 		return job.lost, nil
 	}
@@ -66,7 +66,7 @@ type writeOffs struct {
 // writtenOff returns the positions that are proven to be written off. It is called after a
 // failed read, when the ledger may be overloaded, so it asks a gateway at most once in the Patience.
 func (m *Member) writtenOff(ctx context.Context, g *gateway) ledger.Spans {
-	w, patience := &g.writeOffs, m.ledger.options.Patience
+	w, patience := &m.ledger.notesOn(g).writeOffs, m.ledger.options.Patience
 	w.mu.Lock()
 	known, due := w.spans, time.Since(w.asked) >= patience
 	if due {

@@ -45,3 +45,11 @@ func TestImportsPointDown(t *testing.T) {
 		}
 	}
 }
+
+// Imports point down, so this keeps the choice of gateways from knowing a Member or a roster.
+func TestTheChoiceOfGatewaysLiesBelowRosters(t *testing.T) {
+	const name = "internal/net/failover/race.go"
+	if _, exists := files(t, ".go")[name]; !exists || heights[layerOf(name)] >= heights["rosters"] {
+		t.Errorf("%s is gone, or may import the SDK's rosters", name)
+	}
+}

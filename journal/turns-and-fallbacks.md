@@ -16,7 +16,7 @@ It blamed handshakes, proofs and refusals. Those were the costs. There were two 
 A gateway whose own trades are late lets the hello wait, and the member hangs up when its own gateway answers. A gateway that is overloaded declines at once. That takes about 0.1 ms, against 0.6 for a handshake and a token.
 There is no rate for strangers to use up, and first connections never wait. A member that is held for longer than an honest gateway would hold it dials with no mark.
 
-With wasted detours that cheap, they need not wait 14 s for each token. Two liars now hold a call for 0.5 s, and three for 2 s ([the traces](../client/testdata/traces.txt)).
+With wasted detours that cheap, they need not wait 14 s for each token. Two liars now hold a call for 0.5 s, and three for 2 s ([the traces](../internal/net/failover/testdata/traces.txt)).
 
 **Turns.** A connection that has a new call queues outside the scheduler, and then lets all that is ready run first. Acks took 0.15 to 0.3 s in the same overload, and no trade was refused.
 The backlog is then in the sockets, where a member's calls gather and share system calls. The wait for a turn is the gateway's measure of its own CPU.

@@ -1,5 +1,5 @@
 // One call's way among the gateways: which to try next, and when to give up. Like standing.ts, it reads no clock.
-// Go's client/race.go has the same rules, and client/testdata/traces.txt holds both to them.
+// Go's internal/net/failover has the same rules, and its testdata/traces.txt holds both to them.
 
 import { CALLS_PER_TOKEN, RESERVE } from "./budget.js";
 import { DECLINED } from "./gateway.js";

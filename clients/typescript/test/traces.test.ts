@@ -33,7 +33,7 @@ interface Call {
 }
 
 const TICK_MS = 37;
-const read = (name: string) => readFileSync(new URL(`../../../../client/testdata/${name}`, import.meta.url), "utf8");
+const read = (name: string) => readFileSync(new URL(`../../../../internal/net/failover/testdata/${name}`, import.meta.url), "utf8");
 
 function play(story: Story): string {
   const budget = new RetryBudget(5000, (ms) => ms);

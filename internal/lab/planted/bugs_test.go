@@ -99,7 +99,7 @@ var bugs = []bug{
 				return nil, code.UnknownID.Errorf("forgotten")
 			}
 			//`},
-		{"client/save.go", "anyGateway(ctx, m, policy{duty: listing}, func(", "anyGateway(ctx, m, policy{duty: listing, refusal: code.UnknownID}, func("},
+		{"client/save.go", "anyGateway(ctx, m, listing, func(", "anyGateway(ctx, m, failover.Policy{Duty: failover.Listing, Refusal: code.UnknownID}, func("},
 	}, []string{"P6: unknown_id followed a receipt"}},
 
 	{"a handover loses the old trades", []edit{
