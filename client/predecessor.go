@@ -16,7 +16,7 @@ const ledgerMarkBytes = 8
 
 // KeyMark returns a text that shows a key to be of a new order, if the ledger has a predecessor, and otherwise "".
 // Nobody knew it before this ledger was founded. So put it into the keys of new orders, and never into one that was made before.
-// [Member.NewKey] does that. A key that is dated over ten minutes after the predecessor's end needs none.
+// [Member.NewKey] does that. A key that is dated over ten minutes after the predecessor's end needs none, unless it is an offer's.
 func (l *Ledger) KeyMark() string {
 	if l.Genesis().Predecessor == nil {
 		return ""

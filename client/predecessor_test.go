@@ -50,6 +50,11 @@ func TestAKeyThatThePredecessorMayHaveSavedIsRefused(t *testing.T) {
 			t.Errorf("%s: %v", v.Key, err)
 		}
 		if v.Old == "" {
+			// Its time may be that of a fast clock, which no ledger checked when it made an offer.
+			_, err := deal.ProposeOnce(within(t, time.Millisecond), m, v.Key, deal.Terms{Expires: time.Now().Add(time.Hour)})
+			if errors.Is(err, client.ErrLostKey) == strings.Contains(v.Key, vectors.Mark) {
+				t.Errorf("an offer under %s gives %v", v.Key, err)
+			}
 			continue
 		}
 		order := client.Order{Reference: v.Key, To: "bob", Body: func(_, _ client.Address) ([]byte, error) { return []byte("x"), nil }}
@@ -69,7 +74,6 @@ func TestAKeyThatThePredecessorMayHaveSavedIsRefused(t *testing.T) {
 	}
 }
 
-// A later ledger takes a key that is dated after this one's end for a new offer's, so this one must never have taken it.
 func TestNoOfferIsMadeUnderAKeyThatIsDatedAhead(t *testing.T) {
 	t.Parallel()
 	g, ctx := newGrid(t), within(t, ample)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -53,6 +54,9 @@ func proposeDeal(ctx context.Context, m *client.Member, terms Terms) (_ *Offer, 
 //
 // The Nonce follows from the key. A zero Expires is DefaultValidity from the key's time, so a key with no time needs one.
 // ErrExpiredOffer says only that the time has passed: an earlier copy of the offer may have been accepted.
+//
+// A ledger that follows a lost one refuses a key without its [client.Ledger.KeyMark] as client.ErrLostKey. The key's
+// time cannot show the offer to be new, because signing makes no call, so only the maker's own clock has ever judged it.
 func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms) (*Offer, error) {
 	key, err := client.BareKey(key)
 	if err != nil {
@@ -61,6 +65,10 @@ func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms)
 	terms.Expires, err = ExpiryUnder(m, key, terms.Expires)
 	if err != nil {
 		return nil, err
+	}
+	if mark := m.Ledger().KeyMark(); !strings.Contains(key, mark) {
+		return nil, client.ErrLostKey.Errorf("an offer under this key may have been accepted on the ledger before this one, if its maker's clock was fast, and would be a second deal here; "+
+			"give each new offer a key that contains %q, as `sealed key --profile` and Member.NewKey do", mark)
 	}
 	if terms.Expires.IsZero() {
 		return nil, client.ErrMalformed.Errorf("the key %q has no time, so a repeat would get another expiry and be another deal; "+
@@ -86,7 +94,7 @@ func nonceOf(ledger digest.Hash, maker, key string) Nonce {
 
 // ExpiryUnder returns the expiry of an offer under a bare key. That is the given one, or else DefaultValidity
 // from the key's time, or else zero. It refuses every key that [client.Member.CheckKey] does. The offer of one that is dated
-// ahead would stay open for longer than its maker thinks, and would pass for a new one on a ledger that follows this.
+// ahead would stay open for longer than its maker thinks.
 func ExpiryUnder(m *client.Member, key string, given time.Time) (time.Time, error) {
 	if err := m.CheckKey(key); err != nil {
 		return time.Time{}, err

@@ -13,11 +13,19 @@ import (
 	"tidewater.example/sealed/internal/ops/cli"
 )
 
-type keyCommand struct{}
+type keyCommand struct {
+	Profile *string `placeholder:"DIR" help:"Make the key for this member's ledger. An offer needs that on a ledger that follows a lost one."`
+}
 
-func (keyCommand) Run() error {
-	_, err := fmt.Println(client.NewKey())
-	return err
+func (c *keyCommand) Run() error {
+	if c.Profile == nil {
+		_, err := fmt.Println(client.NewKey())
+		return err
+	}
+	return profileFlag{*c.Profile}.with(func(member *client.Member) error {
+		_, err := fmt.Println(member.NewKey())
+		return err
+	})
 }
 
 type submitCommand struct {

@@ -12,6 +12,6 @@ A third, under a key with no time, was refused as it should be. The TypeScript c
 And a caller's nonce, which 0.3.0 documents as the way to repeat an offer, met no check at all.
 
 **Fix.** No offer is made under a key that is dated ahead. A ledger that follows another refuses a caller's nonce as `lost_key`.
-An offer makes no call, so its key is judged by its maker's clock. A maker that has never learned the ledger's time, and whose clock is fast by more than the time until the new terms are assembled, is still exposed.
+An offer makes no call, so its key is judged by its maker's clock. A maker that has never learned the ledger's time, and whose clock is fast by more than the time until the new terms are assembled, stayed exposed until [1392](1392-a-fast-clock-billed-an-offer-on-two-ledgers.md).
 
 **Tests.** `TestNoOfferIsMadeUnderAKeyThatIsDatedAhead`, `TestTypeScriptAndGoMakeOneOfferUnderAKey` and `TestAKeyThatThePredecessorMayHaveSavedIsRefused`.

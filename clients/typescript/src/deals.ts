@@ -38,7 +38,11 @@ export class Deals {
   async propose({ key, expires, ...chosen }: Proposal, rest: Deadline): Promise<Offer> {
     const parsed = parseOrderKey(key);
     this.orders.ensureNotOfPredecessor(parsed); // on this ledger the same terms would be a second deal
-    // The offer of a key that is dated ahead would stay open for too long, and would pass for a new one on a ledger that follows this.
+    // Signing makes no call, so only the maker's own clock has judged the key's time, which cannot show the offer to be new.
+    const { keyMark } = this.orders;
+    const advice = `give each new offer a key from the member's newKey, or one that contains "${keyMark}"`;
+    ensure(key.includes(keyMark), "lost_key", `the ledger before this one may have had this offer, if a fast clock dated it; ${advice}`);
+    // The offer of a key that is dated ahead would stay open for too long.
     const ripe = (parsed.ripensMs ?? 0) <= this.proofs.clock.now();
     ensure(ripe, "too_early", "the key is dated over ten minutes after this machine's time; date a key by when its offer is made");
     const deadline = expires === undefined ? this.#defaultExpiry(key) : expiryOf(expires);

@@ -15,6 +15,14 @@ for (const { key, old } of vectors.keys) {
     assert.rejects(place(key), old ? { code: "lost_key", message: new RegExp(old) } : { code: "unavailable" }));
 }
 
+test("an offer's key needs the ledger's mark, whatever its time", async () => {
+  const [start, end, expires] = [1, 2, 1].map((hours) => new Date(Date.UTC(2100, 0, 1, hours)));
+  const terms = { seller: "ann", buyer: "bob", price: 1, amountWh: 1, start, end, expires };
+  const propose = (key: string) => open().propose({ ...terms, key }, { timeoutMs: 100 });
+  await assert.rejects(propose("at:2026-06-01T12:10:01Z/x"), { code: "lost_key", message: new RegExp(vectors.mark) });
+  await assert.rejects(propose(`at:2026-06-01T12:10:01Z/${vectors.mark}x`), { code: "unavailable" });
+});
+
 test("a new key has the ledger's mark", () => assert.match(open().newKey(), new RegExp(`^at:[^/]*/${vectors.mark}[A-Z2-7]{26}$`)));
 
 test("the ledger's ID covers its predecessor", () => {

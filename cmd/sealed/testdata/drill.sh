@@ -30,12 +30,14 @@ grep -q "$(id queued.receipt)" salvaged.json
 
 # Nor is an offer made again under its old key, or an old offer accepted.
 refused lost_key sealed deal offer --profile run/members/m0 --ref "$(cat queued.key)" --to m1 --sell --wh 4000 --price 100000 --start $start
+fast=at:$(date -u -d '10 minutes' +%FT%TZ)/offer # as a fast clock may have dated it on the old ledger
+refused lost_key sealed deal offer --profile run/members/m0 --ref $fast --to m1 --sell --wh 4000 --price 100000 --start $start
 refused foreign_offer sealed deal accept --profile run/members/m1 offer
 
 # New orders work at once, with the old keys.
 sealed submit --profile run/members/forgetful --to m1 --timeout 5m queued > new.receipt
 sealed read --profile run/members/m1 --timeout 5m "$(id new.receipt)" | cmp - queued
-sealed deal offer --profile run/members/m0 --to m1 --sell --wh 8000 --price 100000 --start $start --timeout 5m > offer
+sealed deal offer --profile run/members/m0 --ref "$(sealed key --profile run/members/m0)" --to m1 --sell --wh 8000 --price 100000 --start $start --timeout 5m > offer
 sealed deal accept --profile run/members/m1 --timeout 5m offer > /dev/null
 sealed settle --profile run/members/settlement --timeout 5m > new.json
 test $(wc -l < new.json) = 2
