@@ -17,6 +17,8 @@ const (
 	MaxCommit = maxCommit
 	MaxNews   = maxNews
 	RollEvery = rollEvery
+
+	MaxUnjudged, JudgedTogether, MaxRoundsBytes = maxUnjudged, judgedTogether, maxRoundsBytes
 )
 
 // Commit adds trades with the verdicts given, which spares a test from signing millions.

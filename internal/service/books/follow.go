@@ -5,8 +5,10 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
@@ -32,10 +34,13 @@ func (s loggedSource) Settle(ctx context.Context, from uint64, follow bool) iter
 }
 
 const (
-	// maxUnjudged bounds the trades that wait with their bodies, of up to 64 KiB each.
+	// maxUnjudged bounds the trades that wait for a judge with their bodies, of up to 64 KiB each.
 	maxUnjudged = 1024
-	// judgedTogether is one core's share of those.
+	// judgedTogether is the most trades of one round, which one core judges.
 	judgedTogether = 256
+	// maxRounds and maxRoundsBytes bound the rounds that are begun and not yet posted, and their bodies. That is
+	// half a second of the grid's peak, so reading goes on while a round waits for a core, or its proofs for the disk.
+	maxRounds, maxRoundsBytes = 64, 32 << 20
 	// maxCommit bounds the trades of one transaction. A transaction takes all that arrived during the one
 	// before, so it grows as the office falls behind, and the pages that its trades share are written once.
 	maxCommit = 1 << 16
@@ -57,6 +62,7 @@ type settler func(context.Context, client.Range) iter.Seq2[*client.Trade, error]
 func (b *Books) take(ctx context.Context, source Source, r client.Range, settle settler, commit func(context.Context, []*posting) error) error {
 	stages, ctx := errgroup.WithContext(ctx)
 	trades, postings := make(chan *client.Trade, maxUnjudged), make(chan *posting, maxCommit)
+	rounds, room := make(chan *round, maxRounds), semaphore.NewWeighted(maxRoundsBytes)
 	var readErr error // does not cancel the later stages, which commit the trades that came before it
 	stages.Go(func() error {
 		defer close(trades)
@@ -64,8 +70,12 @@ func (b *Books) take(ctx context.Context, source Source, r client.Range, settle 
 		return nil
 	})
 	stages.Go(func() error {
+		defer close(rounds)
+		return judge(ctx, source, trades, room, rounds)
+	})
+	stages.Go(func() error {
 		defer close(postings)
-		return b.judge(ctx, source, trades, postings)
+		return b.post(ctx, rounds, room, postings)
 	})
 	stages.Go(func() error {
 		for batch := range batches(postings) {
@@ -98,30 +108,77 @@ func readFrom(ctx context.Context, trades iter.Seq2[*client.Trade, error], next 
 	return nil
 }
 
-func (b *Books) judge(ctx context.Context, source Source, in chan *client.Trade, out chan<- *posting) error {
+// A round is some consecutive trades that are being judged together.
+type round struct {
+	trades []*client.Trade
+	roster *client.Roster // that covers them
+	bytes  int64          // of their bodies
+
+	judged   chan struct{} // closed once one of the next two is set
+	postings []*posting
+	err      error
+}
+
+func newRound(trades []*client.Trade, roster *client.Roster) *round {
+	r := &round{trades: trades, roster: roster, judged: make(chan struct{})}
+	for _, t := range trades {
+		r.bytes += int64(len(t.Body))
+	}
+	return r
+}
+
+func (r *round) judge(j *deal.BatchJudge) {
+	defer close(r.judged)
+	var verdicts []deal.Verdict
+	verdicts, r.err = j.Judge(r.trades, r.roster)
+	for i := range verdicts {
+		r.postings = append(r.postings, newPosting(r.trades[i], &verdicts[i]))
+	}
+}
+
+// judge begins rounds as far as there is room, and passes each on at once, so that none waits for the one before it.
+func judge(ctx context.Context, source Source, in chan *client.Trade, room *semaphore.Weighted, out chan<- *round) error {
 	var j deal.BatchJudge
+	var judges sync.WaitGroup
+	defer judges.Wait()
 	for trades := range batches(in) {
 		roster, err := source.RosterFor(ctx, trades[len(trades)-1]) // it covers the earlier ones too
 		if err != nil {
 			return err
 		}
-		parts := slices.Collect(slices.Chunk(trades, judgedTogether))
-		verdicts := make([][]deal.Verdict, len(parts))
-		var judges errgroup.Group
-		for i, part := range parts {
-			judges.Go(func() (err error) {
-				verdicts[i], err = j.Judge(part, roster)
-				return err
-			})
-		}
-		if err := judges.Wait(); err != nil {
-			return err
-		}
-		b.beforeCommit(trades, roster)
-		for i, v := range slices.Concat(verdicts...) {
-			if err := send(ctx, out, newPosting(trades[i], &v)); err != nil {
+		for part := range slices.Chunk(trades, judgedTogether) {
+			r := newRound(part, roster)
+			if err := room.Acquire(ctx, r.bytes); err != nil {
 				return err
 			}
+			judges.Go(func() { r.judge(&j) })
+			if err := send(ctx, out, r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// post stores the proofs of rounds while they are being judged, and then passes on their postings in order.
+// Proofs whose trades are never committed are harmless, like those that a crash leaves.
+func (b *Books) post(ctx context.Context, in chan *round, room *semaphore.Weighted, out chan<- *posting) error {
+	for rounds := range batches(in) {
+		var trades []*client.Trade
+		for _, r := range rounds {
+			trades = append(trades, r.trades...)
+		}
+		b.beforeCommit(trades, rounds[len(rounds)-1].roster)
+		for _, r := range rounds {
+			if <-r.judged; r.err != nil {
+				return r.err
+			}
+			for _, p := range r.postings {
+				if err := send(ctx, out, p); err != nil {
+					return err
+				}
+			}
+			room.Release(r.bytes)
 		}
 	}
 	return nil
