@@ -35,14 +35,41 @@ func SumEach(label Label, out []Hash, message func(buf []byte, i int) []byte) {
 			buf = append(buf, make([]byte, blocks(size)*sha256.BlockSize-size)...)
 		}
 		s.buf, used = buf, max(used, len(buf))
-		if !s.sumTogether(some) {
-			for lane := range some {
-				some[lane] = sha256.Sum256(buf[s.start[lane]:][:s.size[lane]])
-			}
-		}
+		s.sum(some)
 	}
 	clear(buf[:used]) // messages may be secret
 	stages.Put(s)
+}
+
+// SumEqual is SumEach for messages of one size. It lays out their label and padding only once, and fill writes all of the i-th message in place.
+func SumEqual(label Label, out []Hash, size int, fill func(message []byte, i int)) {
+	s := stages.Get().(*stage)
+	head := 1 + len(label)
+	stride, buf := blocks(head+size)*sha256.BlockSize, s.buf[:0]
+	for lane := range min(lanes, len(out)) {
+		s.start[lane], s.size[lane] = uint32(len(buf)), uint32(head+size)
+		buf = append(append(append(buf, byte(len(label))), label...), make([]byte, stride-head)...)
+	}
+	for first := 0; first < len(out); first += lanes {
+		some := out[first:min(first+lanes, len(out))]
+		for lane := range some {
+			fill(buf[lane*stride+head:][:size:size], first+lane)
+		}
+		s.buf = buf[:len(some)*stride]
+		s.sum(some)
+	}
+	clear(buf) // messages may be secret
+	stages.Put(s)
+}
+
+// sum hashes the staged messages.
+func (s *stage) sum(out []Hash) {
+	if s.sumTogether(out) {
+		return
+	}
+	for lane := range out {
+		out[lane] = sha256.Sum256(s.buf[s.start[lane]:][:s.size[lane]])
+	}
 }
 
 // blocks is the length of a message once SHA-256 has padded it.

@@ -32,6 +32,25 @@ func FuzzSumEach(f *testing.F) {
 	})
 }
 
+func TestSumEqualAgreesWithSum(t *testing.T) {
+	for size := range 200 {
+		for _, count := range []int{0, 1, 2, 6, 7, 16, 17, 43} {
+			messages, out := make([]byte, count*size), make([]Hash, count+lanes)
+			rand.NewChaCha8([32]byte{byte(size)}).Read(messages)
+			SumEqual("test", out[:count], size, func(message []byte, i int) { copy(message, messages[i*size:]) })
+			for i, got := range out {
+				var want Hash
+				if i < count {
+					want = Sum("test", messages[i*size:][:size])
+				}
+				if got != want {
+					t.Fatalf("hash %d of %d, of %d bytes each, is wrong", i, count, size)
+				}
+			}
+		}
+	}
+}
+
 func BenchmarkSum(b *testing.B) {
 	for _, size := range []int{33, 64, 145, 900} {
 		for _, count := range []int{4, 6, 8, 64} {

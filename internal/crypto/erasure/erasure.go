@@ -20,6 +20,9 @@ import (
 // the last whole vector one byte at a time, so we hand it padded rows.
 const vector = 64
 
+// longRow is the width from which that last part costs less than copying the rows to pad them.
+const longRow = 8 << 10
+
 // coders holds the code for each committee size, built on first use. It starts no
 // goroutines, and keeps no cache of inverses, which peers could grow without bound
 // by varying who answers.
@@ -46,15 +49,23 @@ type Room struct {
 	buf  []byte
 }
 
-// Encode is like the function of that name, but its rows are overwritten by the next call.
-func (r *Room) Encode(n quorum.Size, data []byte) [][]byte {
-	width := len(data) / n.Threshold()
-	rows := r.newRows(int(n), width)
-	for seat := range n.Threshold() {
-		copy(rows[seat], data[seat*width:][:width])
+// Encode is like the function of that name, but its rows are overwritten by the next call. Given several
+// pieces of data, it puts their rows end to end, which is much faster than encoding short ones singly.
+func (r *Room) Encode(n quorum.Size, each ...[]byte) [][]byte {
+	t, total := n.Threshold(), 0
+	for _, data := range each {
+		total += len(data) / t
+	}
+	rows, at := r.newRows(int(n), total), 0
+	for _, data := range each {
+		width := len(data) / t
+		for seat := range t {
+			copy(rows[seat][at:], data[seat*width:][:width])
+		}
+		at += width
 	}
 	must(coders[n]().Encode(rows))
-	return trim(rows, width)
+	return trim(rows, total)
 }
 
 // Recover returns the rows of the wanted seats, by seat, from rows that are
@@ -85,10 +96,18 @@ func Recover(n quorum.Size, given [][]byte, wanted quorum.Seats) ([][]byte, erro
 			gaps |= quorum.Size(n.Threshold()).All() &^ have
 		}
 		required := make([]bool, n)
-		spare := new(Room).newRows((have | gaps).Len(), width)
+		made, room := have|gaps, padded(width)
+		if width >= longRow {
+			made, room = gaps, width
+		}
+		spare := make([]byte, made.Len()*room)
 		for seat := range (have | gaps).Each() {
-			rows[seat], spare = spare[0], spare[1:]
-			if required[seat] = gaps.Has(seat); required[seat] {
+			if required[seat] = gaps.Has(seat); !made.Has(seat) {
+				rows[seat] = given[seat]
+				continue
+			}
+			rows[seat], spare = spare[:room:room], spare[room:]
+			if required[seat] {
 				rows[seat] = rows[seat][:0]
 			} else {
 				copy(rows[seat], given[seat])

@@ -60,6 +60,42 @@ func TestEncodeIsPolynomialEvaluation(t *testing.T) {
 	}
 }
 
+func TestDataThatIsEncodedTogetherHasItsRowsEndToEnd(t *testing.T) {
+	for _, n := range []quorum.Size{4, 7, 64} {
+		var each [][]byte
+		want := make([][]byte, n)
+		for i, width := range []int{112, 8, 384, 65, 112} {
+			each = append(each, random(n.Threshold()*width, byte(i)))
+			for seat, row := range Encode(n, each[i]) {
+				want[seat] = append(want[seat], row...)
+			}
+		}
+		if !slices.EqualFunc(new(Room).Encode(n, each...), want, bytes.Equal) {
+			t.Errorf("n=%d: the rows differ", n)
+		}
+	}
+}
+
+func TestLongRowsAreRecoveredAndLeftAsTheyWere(t *testing.T) {
+	const n = quorum.Size(64)
+	for _, width := range []int{longRow - 1, longRow, longRow + 1, longRow + 63} {
+		want := Encode(n, random(n.Threshold()*width, 1))
+		for _, first := range []int{0, 5, 42} {
+			given := make([][]byte, n)
+			for seat := first; seat < first+n.Threshold(); seat++ {
+				given[seat] = bytes.Clone(want[seat])
+			}
+			got, err := Recover(n, given, n.All())
+			if err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
+				t.Fatalf("rows of %d bytes from seat %d on gave other rows (%v)", width, first, err)
+			}
+			if !slices.EqualFunc(given[first:][:n.Threshold()], want[first:][:n.Threshold()], bytes.Equal) {
+				t.Fatalf("rows of %d bytes from seat %d on were changed", width, first)
+			}
+		}
+	}
+}
+
 func TestAUsedRoomGivesTheSameRows(t *testing.T) {
 	var room Room
 	for i, width := range []int{128, 70, 1, 3000, 64, 65, 8} {

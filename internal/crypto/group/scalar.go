@@ -132,10 +132,17 @@ func (s *Scalar) Invert(a *Scalar) *Scalar {
 
 // Bytes returns the canonical little-endian encoding.
 func (s *Scalar) Bytes() (b [32]byte) {
-	for k, w := range &s.w {
-		binary.LittleEndian.PutUint64(b[8*k:], w)
-	}
+	s.Put(&b)
 	return b
+}
+
+// Put is Bytes for a caller that has the room.
+func (s *Scalar) Put(b *[32]byte) {
+	le := binary.LittleEndian
+	le.PutUint64(b[0:], s.w[0])
+	le.PutUint64(b[8:], s.w[1])
+	le.PutUint64(b[16:], s.w[2])
+	le.PutUint64(b[24:], s.w[3])
 }
 
 // SetBytes accepts only a canonical encoding, and otherwise leaves s alone.

@@ -22,15 +22,34 @@ func New(leaves []digest.Hash) Tree {
 	for level := leaves; len(level) > 1; t = append(t, level) {
 		start := len(nodes)
 		nodes = nodes[:start+len(level)/2]
-		digest.SumEach(digest.TreeNode, nodes[start:], func(buf []byte, i int) []byte {
-			return append(append(buf, level[2*i][:]...), level[2*i+1][:]...)
-		})
+		pairUp(nodes[start:], level)
 		if len(level)%2 == 1 {
 			nodes = append(nodes, level[len(level)-1])
 		}
 		level = nodes[start:]
 	}
 	return t
+}
+
+// pairUp sets each parent to the hash of two neighbours. The parents may take the children's place.
+func pairUp(parents, children []digest.Hash) {
+	digest.SumEqual(digest.TreeNode, parents, 64, func(message []byte, i int) {
+		left, right := children[2*i], children[2*i+1]
+		*(*digest.Hash)(message), *(*digest.Hash)(message[32:]) = left, right
+	})
+}
+
+// RootOfEach returns the roots of trees of so many leaves each, which are given end to end, and which it overwrites.
+// The top of one tree has too few nodes to be hashed side by side, and that of many has enough.
+func RootOfEach(leaves []digest.Hash, count int) []digest.Hash {
+	trees := len(leaves) / count
+	for ; count%2 == 0; count /= 2 {
+		pairUp(leaves[:trees*count/2], leaves)
+	}
+	for i := 0; i < trees && count > 1; i++ {
+		leaves[i] = New(leaves[i*count:][:count]).Root()
+	}
+	return leaves[:trees]
 }
 
 // Root returns the root, which is zero for no leaves.

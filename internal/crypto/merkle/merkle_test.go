@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -36,6 +37,24 @@ func TestAPathProvesOneLeafAtOneIndex(t *testing.T) {
 			}
 			if append(path, leaf).Proves(tree.Root(), leaf, i, count) || path.Proves(tree.Root(), digest.Hash{}, i, count) {
 				t.Fatalf("leaf %d of %d: a wrong proof passes", i, count)
+			}
+		}
+	}
+}
+
+func TestRootOfEachGivesEachTreesOwnRoot(t *testing.T) {
+	for count := 1; count <= 64; count++ {
+		for _, trees := range []int{1, 3, 16, 17} {
+			leaves := make([]digest.Hash, trees*count)
+			for i := range leaves {
+				leaves[i] = digest.Hash{byte(i), byte(i >> 8)}
+			}
+			var want []digest.Hash
+			for own := range slices.Chunk(leaves, count) {
+				want = append(want, root(own))
+			}
+			if !slices.Equal(RootOfEach(leaves, count), want) {
+				t.Fatalf("%d trees of %d leaves have wrong roots", trees, count)
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package share
 
 import (
+	"slices"
+
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/erasure"
@@ -48,9 +50,9 @@ func newDealing(scope Scope, m Commitment, r *group.Scalar, ciphertext []byte) *
 	t := scope.Size.Threshold()
 	all := make([]group.Scalar, 2*t)
 	all[0] = *r
-	hashes := make([]digest.Hash, 2*t-1)
-	digest.SumEach(digest.Coefficient, hashes, func(buf []byte, i int) []byte {
-		return append(append(buf, seed[:]...), byte(1+i))
+	hashes := make([]digest.Hash, quorum.MaxSeats)[:2*t-1] // of a constant size, so on the stack
+	digest.SumEqual(digest.Coefficient, hashes, len(seed)+1, func(message []byte, i int) {
+		*(*digest.Hash)(message), message[len(seed)] = seed, byte(1+i)
 	})
 	for i, h := range hashes {
 		all[1+i] = group.ScalarFromDigest(h)
@@ -72,15 +74,49 @@ func (d *Dealing) evaluate(n quorum.Size) {
 	d.G.AtSeats(d.Blinds)
 }
 
-// commit returns a split that lacks its proof and seals. The pieces lie in the room.
-func (d *Dealing) commit(scope Scope, room *erasure.Room) (s *Split, pieces [][]byte, tree merkle.Tree) {
+// commit returns a split that lacks its proof and seals.
+func (d *Dealing) commit(scope Scope) (s *Split, pieces [][]byte, tree merkle.Tree) {
 	s = &Split{
 		Epoch: scope.Epoch, Commitment: d.Commitment, T: d.T, K: d.K,
-		Ciphertext: d.Ciphertext, Digests: keyDigests(d.KeyShares, d.Blinds),
+		Ciphertext: d.Ciphertext, Digests: make([]digest.Hash, len(d.KeyShares)),
 	}
-	pieces, tree = s.leavesIn(room, scope.Size)
+	hashKeys(s.Digests, d.KeyShares, d.Blinds)
+	pieces, tree = s.Leaves(scope.Size)
 	s.Commitment.Binding = s.Bind(tree.Root())
 	return s, pieces, tree
+}
+
+// boundTogether is how many dealings fill the lanes of the hash at the top of their trees.
+const boundTogether = 16
+
+// bindings returns the Binding that commit would give each dealing, once that was evaluated. It keeps nothing else,
+// so all the dealings use the same memory in turn.
+func bindings(scope Scope, dealings []*Dealing) []digest.Hash {
+	n := int(scope.Size)
+	var room erasure.Room
+	values, hashes := make([]group.Scalar, 2*n), make([]digest.Hash, n*min(len(dealings), boundTogether))
+	keyShares, blinds := values[:n], values[n:]
+	bound := make([]digest.Hash, 0, len(dealings))
+	for some := range slices.Chunk(dealings, boundTogether) {
+		var ciphertexts [boundTogether][]byte
+		for i, d := range some {
+			ciphertexts[i] = d.Ciphertext
+		}
+		rows, from := room.Encode(scope.Size, ciphertexts[:len(some)]...), 0
+		for i, d := range some {
+			leaves, to := hashes[i*n:][:n], from+d.Commitment.PieceSize(scope.Size)
+			d.F.AtSeats(keyShares)
+			d.G.AtSeats(blinds)
+			hashKeys(leaves, keyShares, blinds)
+			hashLeaves(leaves, func(seat int) (int, []byte) { return seat, rows[seat][from:to] })
+			from = to
+		}
+		for i, root := range merkle.RootOfEach(hashes[:len(some)*n], n) {
+			s := Split{Commitment: some[i].Commitment, T: some[i].T, K: some[i].K}
+			bound = append(bound, s.Bind(root))
+		}
+	}
+	return bound
 }
 
 // prove returns z = g + d·f.
@@ -95,7 +131,7 @@ func (d *Dealing) prove(commitment digest.Hash) group.Poly {
 
 // Shares commits to the dealing as it stands, and returns each seat's share.
 func (d *Dealing) Shares(scope Scope) []Share {
-	s, pieces, tree := d.commit(scope, new(erasure.Room))
+	s, pieces, tree := d.commit(scope)
 	proof := d.prove(s.Commitment.Digest(scope))
 	shares := make([]Share, scope.Size)
 	for seat := range shares {

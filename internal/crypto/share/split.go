@@ -81,13 +81,8 @@ func (s *Split) Bind(root digest.Hash) digest.Hash {
 
 // Leaves returns the pieces and the tree of leaves of a split that has the right shape.
 func (s *Split) Leaves(n quorum.Size) ([][]byte, merkle.Tree) {
-	return s.leavesIn(new(erasure.Room), n)
-}
-
-func (s *Split) leavesIn(room *erasure.Room, n quorum.Size) ([][]byte, merkle.Tree) {
-	pieces := room.Encode(n, s.Ciphertext)
-	hashes := slices.Clone(s.Digests)
-	hashLeaves(hashes, pieces, func(seat int) int { return seat })
+	pieces, hashes := erasure.Encode(n, s.Ciphertext), slices.Clone(s.Digests)
+	hashLeaves(hashes, func(seat int) (int, []byte) { return seat, pieces[seat] })
 	return pieces, merkle.New(hashes)
 }
 
@@ -210,7 +205,7 @@ func (sp *Splitter) Deal(d *Draft) *Dealing {
 // Seal is the second half of Split: it commits to the dealing as it stands,
 // proves it and seals its key shares. A seat with no key gets zeros.
 func (sp *Splitter) Seal(d *Dealing) *Split {
-	s, _, _ := d.commit(sp.scope, new(erasure.Room))
+	s, _, _ := d.commit(sp.scope)
 	commitment := s.Commitment.Digest(sp.scope)
 	s.Proof = d.prove(commitment)
 	s.Sealed = make([]Sealed, sp.scope.Size)
