@@ -6,14 +6,38 @@ import "unsafe"
 
 // This file multiplies by a different secret scalar in each lane.
 
-// laneSigns are the recoded scalars of eight lanes.
-type laneSigns [width]signs
+// laneSigns are the recoded scalars of eight lanes. For each bit, a mask has the lanes in which it is set.
+type laneSigns [256]mask
 
-// load recodes scalars first to first+7 of count. Lanes past the end keep what they held.
+// load recodes scalars first to first+7 of count. Lanes past the end get no bits.
 func (s *laneSigns) load(scalar func(i int) Scalar, first, count int) {
+	var recoded [width]signs
 	for lane := range min(width, count-first) {
-		s[lane] = signsOfHalf(scalar(first + lane))
+		recoded[lane] = signsOfHalf(scalar(first + lane))
 	}
+	for at := range len(signs{}) {
+		var rows uint64
+		for lane := range recoded {
+			rows |= uint64(recoded[lane][at]) << (8 * lane)
+		}
+		rows = transposed(rows)
+		for bit := range 8 {
+			s[8*at+bit] = mask(rows >> (8 * bit))
+		}
+	}
+	clear(recoded[:])
+}
+
+// transposed moves bit j of byte i to bit i of byte j, by exchanging ever larger squares across the diagonal.
+func transposed(x uint64) uint64 {
+	exchange := func(apart uint, where uint64) {
+		differ := (x ^ x>>apart) & where
+		x ^= differ | differ<<apart
+	}
+	exchange(7, 0x00aa00aa00aa00aa)
+	exchange(14, 0x0000cccc0000cccc)
+	exchange(28, 0x00000000f0f0f0f0)
+	return x
 }
 
 // choices are a digit for each lane.
@@ -27,11 +51,14 @@ func (c *choices) add(lane int, d digit) {
 	c.negative |= d.negative & (1 << (lane & 7))
 }
 
-func (s *laneSigns) digits(first, step int) (c choices) {
-	for lane := range s {
-		c.add(lane, s[lane].digit(first, step))
+// digits is signs.digit for all lanes at once.
+func (s *laneSigns) digits(first, step int) choices {
+	negative := ^s[first+3*step]
+	// agreeing has, for each entry, the lanes whose index has the same bit as that entry's. The entries that lack the bit are given.
+	agreeing := func(bit int, lacking uint64) uint64 {
+		return uint64(s[first+bit*step]^negative)*0x0101010101010101 ^ lacking
 	}
-	return c
+	return choices{agreeing(0, 0x00ff00ff00ff00ff) & agreeing(1, 0x0000ffff0000ffff) & agreeing(2, 0x00000000ffffffff), negative}
 }
 
 // chooseAffine is pickAffine with a digit for each lane.
