@@ -143,11 +143,12 @@ func Unseal(q *Query, h *Holding, a *Answer) (*Disclosure, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.open(aead)
+	return a.open(aead, nil)
 }
 
-func (a *Answer) open(aead cipher.AEAD) (*Disclosure, error) {
-	plain, err := aead.Open(nil, nil, a.Sealed, nil)
+// open decrypts into room, which is nil, or the answer's own bytes if those are needed no more.
+func (a *Answer) open(aead cipher.AEAD, room []byte) (*Disclosure, error) {
+	plain, err := aead.Open(room[:0], nil, a.Sealed, nil)
 	if err != nil {
 		return nil, code.Unauthenticated.Errorf("the answer is not from this dealer to this query")
 	}

@@ -75,6 +75,6 @@ func sealedBy(delivery group.Encoded, seat int, secret *group.Scalar, query dige
 	}
 	var shared [1]group.Encoded
 	group.MulEach(secret, decodeAll([]group.Encoded{delivery}), shared[:])
-	_, err := a.open(newCipher(shared[0], shared[0], query, seat))
+	_, err := a.open(newCipher(shared[0], shared[0], query, seat), nil)
 	return err == nil
 }

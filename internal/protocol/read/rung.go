@@ -215,7 +215,7 @@ func (r *rung) open(q *Query, slots []int, seats quorum.Seats, answers map[int][
 		var a Answer
 		if wire.Unmarshal(answers[seat], &a) != nil {
 			r.useless(seat)
-		} else if d, err := a.open(aead); errors.Is(err, code.Unauthenticated) {
+		} else if d, err := a.open(aead, a.Sealed); errors.Is(err, code.Unauthenticated) {
 			r.useless(seat)
 		} else if err != nil || !r.take(q, query, slots, seat, d) {
 			r.lied(seat)
