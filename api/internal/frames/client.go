@@ -56,8 +56,39 @@ type call struct {
 	limit   int // on the answer, in bytes
 	answer  []byte
 	scratch *scratch // that answer began in, if it did
+	large   *[]byte  // from largeAnswers, if answer outgrew a scratch
 	err     error
 	done    bool // under the client's lock
+}
+
+// largeAnswers has the buffers of answers that outgrew a scratch, of up to maxKeptAnswer bytes. A stream's are
+// half a megabyte each, and growing a new buffer for each made a fifth of an office's garbage.
+var largeAnswers = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxKeptAnswer = 4 << 20
+
+// lengthen adds room for so many bytes to the answer.
+func (c *call) lengthen(size int) {
+	have := len(c.answer)
+	if have+size > cap(c.answer) && c.large == nil {
+		c.large = largeAnswers.Get().(*[]byte)
+		c.answer = append((*c.large)[:0], c.answer...)
+	}
+	if have+size > cap(c.answer) {
+		c.answer = slices.Grow(c.answer, max(size, min(have, c.limit-have))) // append would grow by a quarter, and copy five times as much
+	}
+	c.answer = c.answer[:have+size]
+}
+
+// recycle gives back the buffers of an answer that is complete, and has been decoded.
+func (c *call) recycle() {
+	if c.scratch != nil {
+		scratches.Put(c.scratch)
+	}
+	if c.large != nil && cap(c.answer) <= maxKeptAnswer {
+		*c.large = c.answer
+		largeAnswers.Put(c.large)
+	}
 }
 
 type progressKey struct{}
@@ -125,9 +156,7 @@ func (c *Client) Call(ctx context.Context, procedure, token string, maxAnswer in
 		return mine.err
 	case done:
 		err = decode(mine.answer)
-		if mine.scratch != nil {
-			scratches.Put(mine.scratch)
-		}
+		mine.recycle()
 		return err
 	case broken != nil:
 		return broken
@@ -239,10 +268,7 @@ func (c *Client) take(h header) error {
 		to.answer = to.scratch[:0]
 	}
 	have := len(to.answer)
-	if have+size > cap(to.answer) {
-		to.answer = slices.Grow(to.answer, max(size, min(have, to.limit-have))) // append would grow by a quarter, and copy five times as much
-	}
-	to.answer = to.answer[:have+size]
+	to.lengthen(size)
 	if err := c.fill(to.answer[have:], to.arrived); err != nil || h.kind == kindPart {
 		return err
 	}
