@@ -79,7 +79,7 @@ func (h *gapsInHand) fetchBundle(bf *backfill, b *bundle) {
 		return
 	}
 	defer bf.gathering.Release(room)
-	_ = bf.sources.fetcher.Get(bf.ctx, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
+	_ = bf.getColumns(v, b.gaps, want, func(ctx context.Context, from committee.Node, _ int) (func() fetch.Outcome, error) {
 		return h.askBundle(ctx, bf, from, gatherings)
 	})
 	for _, g := range gatherings {
@@ -132,7 +132,7 @@ func takeBundle(gatherings []*gathering, from committee.Node, columns []batch.Co
 }
 
 func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remote.BatchList) ([]byte, error) {
-	p, release, err := sv.supplyRepair(ctx, from, sv.anyArchived(*ids...))
+	p, seat, release, err := sv.admitToColumns(ctx, from, *ids)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remot
 	var reply remote.ColumnList
 	bytes, refusal := 0, errNotHeld
 	for i := 0; i < len(*ids) && bytes < remote.MaxBundleBytes && (bytes == 0 || !p.late()); i++ {
-		columns, err := p.columnsFor(from.Key, (*ids)[i])
+		columns, err := p.columnsFor(seat, (*ids)[i])
 		if err == errArchiveFails { // the caller may give up a written-off batch that is not held
 			refusal = err
 		}
@@ -158,13 +158,29 @@ func (sv *server) serveColumns(ctx context.Context, from peer.Caller, ids *remot
 	return wire.Marshal(&reply), nil
 }
 
-// columnsFor returns what this node can give another of a batch, if anything.
-func (p past) columnsFor(to sign.PublicKey, id batch.ID) ([]batch.Column, error) {
+// admitToColumns waits for a turn to serve columns. It returns the asker's seat, or -1 if it gets nothing from the spares.
+func (sv *server) admitToColumns(ctx context.Context, from peer.Caller, ids []batch.ID) (_ past, seat int, release func(), err error) {
+	archived := sv.anyArchived(ids...)
+	if !archived {
+		if seat, release := sv.supplyStandby(ctx, from, ids); release != nil {
+			return past{replica: sv.replica}, seat, release, nil
+		}
+	}
+	p, release, err := sv.supplyRepair(ctx, from, archived)
+	seat, sits := sv.now().Committee.SeatOf(from.Key)
+	if !sits {
+		seat = -1
+	}
+	return p, seat, release, err
+}
+
+// columnsFor returns a seat's column of a batch if the spares give it, and otherwise what this node keeps, if anything.
+func (p past) columnsFor(seat int, id batch.ID) ([]batch.Column, error) {
 	columns, err := p.columns(id)
 	if err != nil {
 		return nil, err
 	}
-	if supplied := p.supply(to, id, columns); supplied != nil {
+	if supplied := p.supplySeat(seat, id, columns); supplied != nil {
 		return supplied, nil
 	}
 	return columns, nil

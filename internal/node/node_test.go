@@ -236,6 +236,7 @@ func (n tally) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 func TestAPoolWithoutItsDealerRebuildsEachColumnOnce(t *testing.T) {
 	const standbys, batches = 6, 8
 	c := newCluster(t, 7, 7*(1+standbys))
+	c.spareBytes = 1 // the dealers keep no spares, so that every column must be rebuilt
 	var columns atomic.Int64
 	c.network = func(p devnet.Process, n peer.Network) peer.Network {
 		if p.Seat == 0 {

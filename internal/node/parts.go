@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/node/depositor"
 	"tidewater.example/sealed/internal/node/join"
 	"tidewater.example/sealed/internal/node/permit"
+	"tidewater.example/sealed/internal/node/supply"
 	"tidewater.example/sealed/internal/protocol/attest/challenges"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -95,12 +96,14 @@ type server struct {
 	sittingProof atomic.Pointer[encodedCommittee]
 	lookingBack  *slots // for dealers and gateways that read history
 	repairing    *slots // for the repairs of dealers and winners
+	standingBy   *slots // for standbys that are answered from the spares
 	trailing     *slots // for others that do either
 	following    *slots // for others that ask for the tip
 	recalling    *slots // for dealers and gateways that read what the store has dropped
 	replaying    *slots // for others that do
 
 	supplying *pacer.Queue                   // for the repairs that have their slots
+	decoding  *pacer.Queue                   // for the standbys that have theirs
 	supplied  [quorum.MaxSeats]atomic.Uint64 // by pool, the last block whose columns it was given from the spares
 }
 
@@ -142,6 +145,7 @@ type backfill struct {
 	filled     signal                            // a column was fetched
 	gathering  *semaphore.Weighted               // bytes of the columns that may be gathered at once
 	idlers     sync.Map                          // by key, until when a pool mate is not waited for
+	supplies   supply.Record                     // whether the dealers' spares have lately helped
 	backlog    backlog.Backlog                   // the gaps that could not be filled
 	holes      atomic.Pointer[holes]
 	reasons    [permit.Permissions]atomic.Uint32 // the last permit.Fact against each, of those that go through decide
@@ -200,6 +204,8 @@ func newNode(self sign.PublicKey) *node {
 		lookingBack: newSlots(lookBackSlots),
 		repairing:   newSlots(r.pacer.Turns()),
 		supplying:   r.pacer.Queue(),
+		standingBy:  newSlots(1),
+		decoding:    r.pacer.Share(standbysShare),
 		trailing:    newRationedSlots(outsiderSlots, outsiderTurns),
 		recalling:   newRationedSlots(coldSlots, coldTurns),
 		replaying:   newRationedSlots(outsiderSlots, outsiderSlots/2),

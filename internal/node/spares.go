@@ -43,18 +43,9 @@ func (rp *replica) tendSpares() {
 	}
 }
 
-// supply returns a sitting dealer's own column of a batch, if this node's column and spares give it.
-func (p past) supply(to sign.PublicKey, id batch.ID, own []batch.Column) []batch.Column {
-	v := p.now()
-	seat, sits := v.Committee.SeatOf(to)
-	if !sits {
-		return nil
-	}
-	return p.supplySeat(seat, id, own)
-}
-
+// supplySeat returns another seat's column of a batch, if this node's column and spares give it.
 func (p past) supplySeat(seat int, id batch.ID, own []batch.Column) []batch.Column {
-	if len(own) != 1 || own[0].Seat == seat {
+	if seat < 0 || len(own) != 1 || own[0].Seat == seat {
 		return nil
 	}
 	spares := p.spares.Get(id, seat)

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -45,10 +44,6 @@ func (n imports) Call(ctx context.Context, to peer.Addr, m peer.Method, request 
 // of each batch is all that a returning pool needs from the dealers who are busy saving, and not f + 1.
 func TestAReturningPoolTakesInAboutWhatItMissed(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 1320, `columns for each that they had missed`, returnPools)
-}
-
-func returnPools(t *testing.T) {
 	var cluster *Cluster
 	var columns atomic.Int64
 	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
