@@ -84,7 +84,7 @@ A return should cost the others one copy of what was missed, at a rate that they
 
 | Step | What changes | Expected gain | State |
 |---|---|---|---|
-| 1. Suppliers | The dealers of the next three seats give a pool its columns from their spares, under the pacer. A search asks them one at a time, after its pool and before a rebuild | 109 GB become about 5 | [A patch](prototypes/suppliers-for-pools.patch) |
+| 1. Suppliers | The dealers of the next three seats give a pool its columns from their spares, under the pacer. A search asks them one at a time, after its pool and before a rebuild | 109 GB become about 5 | Built, with eight suppliers |
 | 2. One copy of the manifests | A standby that is behind takes blocks and manifests from the mate before it, as it does at the tip | 21 GB become 3 | Not built |
 | 3. A budget for the past | A dealer serves old columns and manifests from a budget of bytes, which shrinks while its own acks are slow. A pool's standbys fetch old columns only while their dealer signs in time. A vote or a draw that waits is exempt, and a floor keeps liars from stopping repair | The loop of part 2 cannot start | Not built |
 | 4. The newest batch first | A dealer whose queue of public parts is older than a first trip takes the newest first. The old ones become gaps | It signs in time, so the spares end | Not built. Find first what holds the slots |
@@ -92,7 +92,7 @@ A return should cost the others one copy of what was missed, at a rate that they
 
 Having standbys wait for their dealer, which may use the spares, was the other way to get step 1. Bundles do that already, for 4 s. On the grid the dealer was the slowest node of its pool, so they would have rebuilt all the same.
 
-## What the patch gains
+## The patches that came before step 1
 
 `TestAReturningPoolTakesInAboutWhatItMissed` counts the columns that come into a returning pool for each batch that it missed. Each cell is one run in simulated time, where work and bytes take no time.
 
@@ -103,11 +103,11 @@ Having standbys wait for their dealer, which may use the spares, was the other w
 
 Today's figure is exactly f + 1, which is 22 on the grid.
 
-**It is not in,** because its costs are not measured. Where there are no spares, as after a wipe or a handover, it adds three round trips to each rebuild, which matters on long links.
+**It did not go in as it was,** because its costs were not measured. Where there are no spares, as after a wipe or a handover, it adds three round trips to each rebuild, which matters on long links.
 A lying standby can make three dealers decode for it, and take turns from dealers' own repairs. One dealer may also decode a pool's whole backlog.
 `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` fails with it, having fetched 8 columns where it expects a rebuild's 24. That test must be given dealers with no spares. The other tests were not judged.
 
-[A second patch](prototypes/spares-for-standbys.patch), which was [written apart from this one](what-a-batch-waits-for.md), lets every dealer answer any standby from its spares. That spreads the work better, but has no limit on it.
+A second patch, which was [written apart from this one](what-a-batch-waits-for.md), lets every dealer answer any standby from its spares. That spreads the work better, but has no limit on it.
 
 ## The next run
 

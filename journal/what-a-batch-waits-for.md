@@ -94,7 +94,7 @@ The pool needed 0.2 GB. Three dealers that had stayed each sent 1.4 to 2.4 GB of
 The returned dealer shares its machine with those rebuilds, and took 4 s on average to sign for a column. So it probably stayed unsigned, the 21 spares went on, and its pool went on missing new columns.
 
 The dealers hold exactly those columns, as spares. But they give them for a gap only to a sitting dealer.
-[This patch](prototypes/spares-for-standbys.patch) gives them to any listed node of that seat, and has a node ask one dealer before it asks 22. In simulated time, 4 of 16 pools of three were cut off for 60 rounds of 20 trades.
+A patch, which [suppliers](a-site-returns.md) have since replaced, gives them to any listed node of that seat, and has a node ask one dealer before it asks 22. In simulated time, 4 of 16 pools of three were cut off for 60 rounds of 20 trades.
 Each of their nodes then fetched **1.4 columns for each batch, against 2.8**, in one run each, with the copies inside a pool. A rebuild there takes 6 columns, so with 22 the gain should be far larger.
 
 It is not in because a standby could then make a dealer read and decode 22 columns for each one that it is sent, as often as it likes. It needs a limit, such as once for each batch and pool, which blocks already have. Of 34 tests of repair that ran with it, `TestAPoolWithoutItsDealerRebuildsEachColumnOnce` failed: the pool fetched 8 columns, and it expects at least the 24 of a rebuild. The simulated tests of slow links were not run.

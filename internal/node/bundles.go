@@ -71,7 +71,7 @@ func (h *gapsInHand) fetchBundle(bf *backfill, b *bundle) {
 	holder := bf.awaitRepairer(last.Batch, slices.Concat(v.dealers[v.seat:][:1], v.repairers(last.Batch)))
 	want := bf.columnWant(v, last, gatherings[0].manifest, holder)
 	want.Bytes, want.Fallback, want.LastResort, want.Persistent = b.bytes, nil, nil, false
-	if supplier := h.supplier.Load(); supplier != nil {
+	if supplier := h.supplier.Load(); supplier != nil && v.dealer { // any dealer answers a dealer from its spares
 		want.Preferred = append(want.Preferred, *supplier)
 	}
 	room := int64(want.Bytes * want.Parts)

@@ -2,7 +2,7 @@
 // protocol packages to a disk, a network and a clock. Its state is divided among the types of parts.go.
 //
 // Every node keeps the one order (history.go), fetches the blocks (catchup.go,
-// lookout.go, pull.go) and columns (columns.go, repair.go) that it lacks or that its disk has
+// lookout.go, pull.go) and columns (columns.go, suppliers.go, repair.go) that it lacks or that its disk has
 // damaged (damage.go, lost.go, watermark.go), and serves them to others (serve.go). It gets its keys
 // from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
 // in which it acknowledges batches (deliver.go, spares.go), votes (vote.go, vouch.go,
@@ -88,7 +88,7 @@
 //     still serve those trades by the vault.
 //
 //   - Columns may come late. To vote for a block a dealer needs its columns, but to add a sealed one a node
-//     needs only the manifests. A missing column is copied from a pool mate, or
+//     needs only the manifests. A missing column is copied from a pool mate, taken from a dealer's spares, or
 //     rebuilt from 22 others by one node for its whole pool, in the background. Only the dealers of a committee
 //     that has yet to seal a block wait until their columns are durable, because the last committee may vanish once
 //     the new one signs. Until then the outgoing dealers are asked first, even those that were replaced. A dealer

@@ -9,6 +9,6 @@
 **Cause.** The returned pools' standbys rebuilt each missed column from 22 others, though any acknowledger's spares give it, and each fetched its own manifests. Nothing rations that.
 Their machines were full, and their dealers signed too late to end the others' work on spares. Those dealers were also waited for as proposers. [The journal](../a-site-returns.md) has the figures, and says which links of this chain are only inferred.
 
-**Fix.** None. The journal has a design in five steps, and [a patch](../prototypes/suppliers-for-pools.patch) for the first.
+**Fix.** The journal has a design in five steps, of which the first is built.
 
-**Test.** `TestAReturningPoolTakesInAboutWhatItMissed` is expected to fail. It shows the needless columns, and not the slower saving, since work takes no simulated time. The bug stays open until the grid shows that saving holds.
+**Test.** `TestAReturningPoolTakesInAboutWhatItMissed` failed before that step. It shows the needless columns, and not the slower saving, since work takes no simulated time. The bug stays open until the grid shows that saving holds.
