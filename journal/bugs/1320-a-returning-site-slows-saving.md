@@ -1,6 +1,6 @@
 # 1320. A site that returns slows saving more than its loss did
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** One run of `site_outage` on [the grid](../whole-deals-on-the-grid.md#a-lost-site), with 600 nodes.
 

@@ -213,7 +213,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [261](261-queued-copies-are-rebuilt.md) | Copies that queue at a pool mate are rebuilt | fixed in part |
 | [277](277-a-replaced-winner-fetches-nothing.md) | A winner that was replaced during its draw fetched no columns | fixed |
 | [603](603-one-stall-flooded-a-narrow-link.md) | One stall of the dealers' disks flooded a narrow link for over a minute | fixed |
-| [1320](1320-a-returning-site-slows-saving.md) | A site that returns slows saving more than its loss did | open |
+| [1320](1320-a-returning-site-slows-saving.md) | A site that returns slows saving more than its loss did | fixed in part |
 
 ## Links between processes
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -44,6 +45,22 @@ func (n imports) Call(ctx context.Context, to peer.Addr, m peer.Method, request 
 // of each batch is all that a returning pool needs from the dealers who are busy saving, and not f + 1.
 func TestAReturningPoolTakesInAboutWhatItMissed(t *testing.T) {
 	t.Parallel()
+	returnPools(t, func(*handoverRig) {})
+}
+
+// The spares are then with the last committee, and nobody asks it for them.
+func TestAPoolThatMissedAHandoverTakesInAboutWhatItMissed(t *testing.T) {
+	t.Parallel()
+	knownbug.SometimesFails(t, 1320, `columns for each that they had missed`, func(t *testing.T) {
+		returnPools(t, func(r *handoverRig) {
+			epoch := r.furthest().Status().Epoch
+			r.callRound()
+			r.require("the handover", func() bool { return r.furthest().Status().Epoch > epoch })
+		})
+	})
+}
+
+func returnPools(t *testing.T, meanwhile func(*handoverRig)) {
 	var cluster *Cluster
 	var columns atomic.Int64
 	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
@@ -64,6 +81,7 @@ func TestAReturningPoolTakesInAboutWhatItMissed(t *testing.T) {
 			r.saveTogether(20)
 		}
 		height := r.trades[len(r.trades)-1].receipt.Height
+		meanwhile(r)
 		time.Sleep(20 * time.Second)
 		heal()
 
