@@ -57,6 +57,8 @@ export class Frames {
   readonly #units: Units;
   /** When the member first asked for something, since the office last answered. */
   #askedAt?: number;
+  /** How long it has waited since then, for frames that were no answer. */
+  #waitedMs = 0;
 
   constructor(private readonly pipe: Pipe) {
     const lengthOf = (header: Bytes) => checking("bad_inbox", () => new Decoder(header.subarray(1)).u32(MAX_FRAME_BYTES));
@@ -85,11 +87,13 @@ export class Frames {
   /** The time in which the member was busy, and did not read, is not held against the office. */
   async next(): Promise<Frame> {
     const began = performance.now();
-    const silent = () => performance.now() - Math.max(began, this.#askedAt ?? Infinity) > PONG_TIMEOUT_MS;
-    const watchdog = setInterval(() => silent() && this.pipe.close(), PONG_TIMEOUT_MS / 10);
+    const waitedMs = () => this.#waitedMs + Math.max(0, performance.now() - Math.max(began, this.#askedAt ?? Infinity));
+    const watchdog = setInterval(() => waitedMs() > PONG_TIMEOUT_MS && this.pipe.close(), PONG_TIMEOUT_MS / 10);
     const unit = await this.#units.next().finally(() => clearInterval(watchdog));
     const frame = checking("bad_inbox", () => decode(unit, readFrame));
-    if (frame.kind === "pong" || frame.kind === "record") this.#askedAt = undefined;
+    this.#waitedMs = waitedMs();
+    if (frame.kind === "pong" || frame.kind === "record") [this.#askedAt, this.#waitedMs] = [undefined, 0];
+    ensure(this.#waitedMs <= PONG_TIMEOUT_MS, "unavailable", "the office sends frames, but no answer");
     return frame;
   }
 }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Frames } from "../src/frames.js";
 import { Rotation } from "../src/offices.js";
 import { webSocket } from "../src/pipe.js";
 import { Accepted, type Item, linked, Progress } from "../src/progress.js";
@@ -21,6 +22,19 @@ test("a WebSocket that outruns its reader is closed, and what it had brought is 
   const data = await pipe.read();
   assert.deepEqual([data.length, data.at(-1)], [9 << 20, 8]);
   await assert.rejects(pipe.read());
+});
+
+test("frames that answer nothing keep a watch for ten seconds of waiting in all", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const emptyBlock = Uint8Array.of(5, 0, 0, 0, 4, 0, 0, 0, 0);
+  const read = async () => ((now += 4_000), emptyBlock);
+  const frames = new Frames({ opened: Promise.resolve(), read, write() {}, close() {} });
+  frames.ping(0);
+  await frames.next();
+  now += 60_000; // the member is busy
+  await frames.next();
+  await assert.rejects(frames.next(), { code: "unavailable" });
 });
 
 test("a deal is not live beside the item that ends it", () => {
