@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"math"
@@ -184,6 +185,21 @@ func TestAWatchLeavesAnOfficeThatFailsAndMissesNothing(t *testing.T) {
 		if h.err != nil || !slices.Equal(h.positions(), []uint64{1, 2, 3}) || len(h.outages) == 0 {
 			t.Errorf("%s: the watch gives %v, the outages %v, and %v", name, h.positions(), h.outages, h.err)
 		}
+	}
+}
+
+func TestTheLastOfficeHasAllOfTheWaitToConnect(t *testing.T) {
+	t.Parallel()
+	o := office.New(newMarket(t).member(2), office.Contact{Address: "near:1"}, office.Contact{Address: "far:1", Priority: 1})
+	o.Wait = 24 * time.Hour
+	var patient []bool
+	o.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
+		deadline, _ := ctx.Deadline()
+		patient = append(patient, time.Until(deadline) > time.Hour)
+		return nil, errors.ErrUnsupported
+	}
+	if _, err := o.Fates(t.Context(), office.Offered{}); !errors.Is(err, client.ErrUnavailable) || !slices.Equal(patient, []bool{false, true}) {
+		t.Errorf("the call gives %v, and its dials were patient: %v", err, patient)
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 // A Client is one member's way to the offices. It is safe for concurrent use.
 type Client struct {
 	// Wait is how long a call waits for an office that is behind the ledger, or silent. It starts at 30 seconds.
+	// While another office is left to try, a connection has only 3 seconds to open.
 	Wait time.Duration
 	// OnGap, unless nil, is told of any gap, before an inbox yields its first trade.
 	OnGap func(Gap)
@@ -112,17 +113,18 @@ func (c *Client) post(ctx context.Context, office Contact, path string, request 
 		return nil, code.BadConfig.Errorf("the office's address: %v", err)
 	}
 	silence := max(c.Wait, 3*officeapi.Heartbeat)
-	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := c.dial(ctx, address, silence)
-		if err != nil {
-			return nil, err
-		}
-		return watchedConn{conn, silence}, nil
+	toConnect := pin.DialTimeout // an office that is lost with its site must leave time for the next
+	if office == c.contacts[len(c.contacts)-1] {
+		toConnect = silence
 	}
 	transport := &http.Transport{
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 		DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			return pin.Dialer(dial).Dial(ctx, address, c.settings(owner))
+			conn, err := c.dial(ctx, address, toConnect)
+			if err != nil {
+				return nil, err
+			}
+			return pin.Handshake(ctx, watchedConn{conn, silence}, address, c.settings(owner))
 		},
 	}
 	response, err := transport.RoundTrip(post)
