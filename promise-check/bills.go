@@ -12,6 +12,7 @@ import (
 type claim struct {
 	Kind, Deal, Seller, Buyer       string
 	Price, Wh, Start, End, Deadline int64
+	Revision, AdjustedWh            int64 `json:",omitempty"` // of an adjustment
 }
 
 // A line is one member's part of one interval of a statement.
@@ -59,17 +60,18 @@ type debt struct {
 	*claim
 	accepted, ended uint64
 	told            map[string]bool // the parties that were sent its void
+	adjustments     map[revision]*adjustment
 }
 
 // kindOf returns the verdict that docs/spec/deals.md gives a trade with a claim. It uses none of package deal.
 func (h *history) kindOf(draft *event) string {
 	c := draft.Claim
 	between := draft.Who == c.Seller && draft.To == c.Buyer || draft.Who == c.Buyer && draft.To == c.Seller
-	receipt := h.receipts[draft.ID]
+	receipt, officeOnly := h.receipts[draft.ID], c.Kind == "void" || c.Kind == "adjust"
 	switch {
-	case c.Kind == "void" && draft.Who == settlement:
+	case officeOnly && draft.Who == settlement:
 		return c.Kind
-	case c.Kind == "void" || !between || receipt == nil || receipt.Time >= 1000*c.Deadline:
+	case officeOnly || !between || receipt == nil || receipt.Time >= 1000*c.Deadline:
 		return refused
 	}
 	return c.Kind
@@ -84,7 +86,7 @@ func (h *history) reckon() {
 		}
 		d := h.debts[draft.Claim.Deal]
 		if d == nil {
-			d = &debt{claim: draft.Claim, told: map[string]bool{}}
+			d = &debt{claim: draft.Claim, told: map[string]bool{}, adjustments: map[revision]*adjustment{}}
 			h.debts[d.Deal] = d
 		}
 		kind := h.kindOf(draft)
@@ -92,15 +94,19 @@ func (h *history) reckon() {
 		if kind == "deal" {
 			d.accepted = cmp.Or(d.accepted, it.Position)
 		}
+		if kind == "adjust" {
+			d.noteAdjustment(draft, it.Position)
+			h.adjusted = cmp.Or(h.adjusted, it.Position)
+		}
 		if kind == "cancel" || d.told[d.Seller] && d.told[d.Buyer] {
 			d.ended = cmp.Or(d.ended, it.Position)
 		}
 	}
 }
 
-// delivered returns the Wh that a deal has delivered before a time.
-func (c *claim) delivered(t int64) int64 {
-	return c.Wh * (min(max(t, c.Start), c.End) - c.Start) / (c.End - c.Start)
+// delivered returns how much of an amount in Wh a deal has delivered before a time.
+func (c *claim) delivered(amount, t int64) int64 {
+	return amount * (min(max(t, c.Start), c.End) - c.Start) / (c.End - c.Start)
 }
 
 // owed returns the lines that a statement must have.
@@ -117,8 +123,9 @@ func (h *history) owed(e *event) []line {
 		if d.accepted == 0 || d.accepted > e.Position || d.ended != 0 && d.ended <= e.Position {
 			continue
 		}
+		amount := d.amountAt(e.Position)
 		for start := billedDay.Unix(); start < billedDay.Unix()+day; start += step {
-			if wh := d.delivered(start+step) - d.delivered(start); wh > 0 {
+			if wh := d.delivered(amount, start+step) - d.delivered(amount, start); wh > 0 {
 				add(d.Seller, start, true, wh, d.Price)
 				add(d.Buyer, start, false, wh, d.Price)
 			}
@@ -144,6 +151,9 @@ func (h *history) judgeStatement(e *event) {
 	if e.Last != 0 {
 		h.hold(same, "P74", "a statement as of an earlier position has no later trade's effect", e, "it is as of", e.Position)
 	}
+	if h.adjusted != 0 && h.adjusted <= e.Position {
+		h.hold(same, "P75", "a statement bills each deal by its highest whole adjustment from settlement", e, "it is as of", e.Position)
+	}
 	if !e.Itemized {
 		h.hold(same, "B15 P45 P46", "a statement has exactly the sums of the deals that were sent", e, "it is as of", e.Position)
 		return
@@ -163,6 +173,9 @@ func (h *history) judgeVerdicts(e *event) {
 			continue
 		}
 		h.hold(it.Kind == h.kindOf(draft), "P45", "a trade about a deal gets the verdict of the specification", e, "position", it.Position, "is called", it.Kind)
+		if draft.Claim.Kind == "adjust" {
+			h.hold(it.Kind == h.kindOf(draft), "P75", "an adjustment counts exactly if settlement sent it", e, "position", it.Position, "is called", it.Kind)
+		}
 		d := h.debts[draft.Claim.Deal]
 		if e.Op != "inbox" && e.Op != "news" || it.Kind != "deal" || d == nil {
 			continue

@@ -72,6 +72,9 @@ func (m *market) trade() {
 	if offer == nil {
 		return
 	}
+	if rand.N(4) == 0 {
+		m.running.Go(func() { m.adjust(offer, maker, taker) })
+	}
 	void := claimOf(offer)
 	void.Kind = string(deal.KindVoid)
 	switch body, voiding := must(offer.Body()), must(deal.VoidBody(&offer.Terms, marker)); rand.N(12) {

@@ -23,6 +23,7 @@ var (
 	rate         = flag.Float64("rate", 200, "trades a second")
 	only         = flag.String("scenes", "", "play only the scenes whose names match this `regexp`")
 	archived     = flag.Bool("archive", false, "give each operator an archive, to which its nodes move nearly all history, and play the archives' scenes too")
+	votesToAll   = flag.Bool("votes-to-all", false, "have dealers send their votes to all, as in a deployment, where a trial cluster's send them to the proposer")
 	playFor      = flag.Duration("for", 0, "begin no scene after this long, and name those that are left out; the default is no limit")
 	judgeFile    = flag.String("judge", "", "play nothing, and judge this earlier `record`")
 )

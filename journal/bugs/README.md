@@ -671,6 +671,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [257](257-a-twin-waited-for-its-archive.md) | A twin waited for its archive, and never voted | fixed |
 | [281](281-a-draft-without-its-suffix.md) | A crash left a draft of the index that no test knew | fixed |
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
+| [1330](1330-the-check-began-a-deadline-in-its-own-queue.md) | The promise check began a call's deadline in its own queue | fixed |
 
 ## Not yet sorted
 
