@@ -108,6 +108,38 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 	}
 }
 
+func TestAnUnquotedCommaNeverCutsAReadingShort(t *testing.T) {
+	const noted, unnamed = "member,start,delivered_kwh,note\n", "member,start,delivered_kwh,\n"
+	const elm, oak = "elm,2027-06-01 12:00,", "\noak,2027-06-01 12:00,"
+	f := Format{Interval: time.Hour, Zone: time.UTC}
+	for _, file := range []string{
+		noted + elm + "0,85 ,",
+		noted + elm + "0,85 kWh,",
+		noted + elm + "+0,85,",
+		noted + elm + "1,250.5,",
+		noted + elm + "1.250,5,",
+		noted + elm + "8,5E-01,",
+		noted + elm + "0,85" + oak + "2",
+		unnamed + elm + "0,85",
+	} {
+		if got, err := Parse([]byte(file), f); !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "in quotes") {
+			t.Errorf("%q gives %s, %v", file, summary(got), err)
+		}
+	}
+	for _, file := range []string{
+		noted + elm + "1,85" + oak + "2,",
+		noted + elm + "1,85" + oak + "2,7\nTotal,,3",
+		noted + elm + "1,2 panels down" + oak + "2",
+		noted + elm + "1.0,85," + oak + "2,,",
+		unnamed + elm + "1,checked" + oak + "2,",
+		strings.ReplaceAll(unnamed+elm+"1,85"+oak+"2", ",", ";"),
+	} {
+		if got, err := Parse([]byte(file), f); summary(got) != "elm 06-01T12:00 60 1000; oak 06-01T12:00 60 2000" {
+			t.Errorf("%q gives %s, %v", file, summary(got), err)
+		}
+	}
+}
+
 func TestLocalTimesAcrossAChangeOfTheClocks(t *testing.T) {
 	const file = `member,start,end,delivered_wh
 		elm,2027-03-28 01:00,2027-03-28 02:00,1

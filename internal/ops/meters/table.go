@@ -23,6 +23,7 @@ type table struct {
 	unit      unit
 	hasEnd    bool
 	width     int // of the header
+	named     int // the same, without any empty cells at its end
 	column    struct{ member, start, end, amount int }
 	rows      []row
 }
@@ -31,6 +32,8 @@ type row struct {
 	line                       int
 	member, start, end, amount string
 	rest                       string // the other cells, joined
+	width                      int
+	next                       string // the cell after the energy
 }
 
 // A unit is the name of one of energy, in lower case.
@@ -95,6 +98,10 @@ func (t *table) readHeader(records *csv.Reader) error {
 			}
 		}
 		t.hasEnd, t.width = c.end >= 0, len(names)
+		t.named = t.width
+		for names[t.named-1] == "" {
+			t.named--
+		}
 		return nil
 	}
 	return errNoHeader
@@ -115,12 +122,12 @@ func (t *table) readRows(records *csv.Reader) error {
 			return strings.TrimSpace(cells[i])
 		}
 		line, _ := records.FieldPos(0)
-		r := row{line, cell(t.column.member), cell(t.column.start), cell(t.column.end), cell(t.column.amount), t.rest(cells)}
+		r := row{line, cell(t.column.member), cell(t.column.start), cell(t.column.end), cell(t.column.amount), t.rest(cells), len(cells), cell(t.column.amount + 1)}
 		switch {
 		case slices.ContainsFunc(cells, t.swallowsRows):
 			return fmt.Errorf("line %d: a quote is not closed, so the lines after it would be lost; remove it, or close it", line)
 		case t.isDecoration(r, cells):
-		case t.overflows(cells):
+		case strings.TrimSpace(strings.Join(cells[min(t.width, len(cells)):], "")) != "":
 			return fmt.Errorf("line %d: has more cells than the header, as when a number has a comma in it; put such a number in quotes", line)
 		default:
 			t.rows = append(t.rows, r)
@@ -129,17 +136,25 @@ func (t *table) readRows(records *csv.Reader) error {
 	if len(t.rows) == 0 {
 		return errors.New("the file has a header, and no readings below it")
 	}
-	return nil
+	return t.checkCommas()
 }
 
-// overflows reports whether a row has more cells than the header. Empty ones pass, unless a comma in the energy may have pushed them there.
-func (t *table) overflows(cells []string) bool {
-	if len(cells) <= t.width {
-		return false
+// checkCommas refuses a row whose energy an unquoted comma may have cut in two. Such a row has a number when its energy
+// and the next cell are joined, and is wider than the named columns or than some other row.
+func (t *table) checkCommas() error {
+	if t.separator != ',' {
+		return nil
 	}
-	isDigits := func(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
-	split := t.separator == ',' && isDigits(cells[t.column.amount]) && isDigits(cells[t.column.amount+1])
-	return split || strings.TrimSpace(strings.Join(cells[t.width:], "")) != ""
+	narrowest := t.named
+	for _, r := range t.rows {
+		narrowest = min(narrowest, r.width)
+	}
+	for _, r := range t.rows {
+		if joined := r.amount + "," + r.next; r.width > narrowest && r.amount != "" && (numbers[Point].MatchString(joined) || numbers[Comma].MatchString(joined)) {
+			return fmt.Errorf("line %d: has more cells than another line, and %q may be one number; put it in quotes, or else give every column a name and every line as many cells", r.line, joined)
+		}
+	}
+	return nil
 }
 
 // rest joins the cells of the columns that are not read.
