@@ -57,7 +57,11 @@ func OpenRemains(ctx context.Context, ledgerID digest.Hash, folders []string, wa
 			}
 		}
 		engine := filepath.Join(folder, node.EngineDir)
+		if isDir(filepath.Join(folder, "log")) { // the folder is the history itself
+			engine = filepath.Join(folder, "..", node.EngineDir)
+		}
 		if signed := signing.SignedHeight(disk.OS, engine); signed > 0 {
+			found = true
 			r.noteClaim(signed-1, engine) // a dealer signs only once it has the block before
 		}
 		for _, dir := range []string{folder, filepath.Join(folder, node.KeptDir)} {
