@@ -71,7 +71,7 @@ type operatorOpenDeposit struct {
 	Out string `xor:"result" required:"" placeholder:"FILE" help:"The secret file to make, for sealed salvage. Make it only once the ledger is lost for good."`
 
 	// Check is how an operator rehearses without making a secret that it would then have to destroy.
-	Check bool `xor:"result" required:"" help:"Only say how many seats the key opens, and write nothing."`
+	Check bool `xor:"result" required:"" help:"Only say how many seats the key opens, and write nothing. It fails if the deposit is not whole."`
 }
 
 func (c *operatorOpenDeposit) Run() error {
@@ -95,7 +95,9 @@ func (c *operatorOpenDeposit) Run() error {
 	if !d.Whole() {
 		fmt.Printf("This copy has only %d good dealings, and a whole one has %d. Look for another.\n", d.Dealers().Len(), n.Quorum())
 	}
-	if c.Check {
+	if c.Check && !d.Whole() {
+		return code.Damaged.Errorf("%s is not a whole deposit, so salvage may fail with it; make a new backup with `sealed deposit`", c.Deposit)
+	} else if c.Check {
 		return nil
 	}
 	if err := config.Create(c.Out, wire.Marshal(part), 0o600); err != nil {

@@ -47,6 +47,9 @@ func (f billerFlags) withBiller(ctx context.Context, do func(biller) error) erro
 	if err != nil {
 		return err
 	}
+	if b.Position() == 0 { // SQLite takes an empty file for an empty database
+		return errors.Join(code.BadConfig.Errorf("--books: %s has no trades; give a whole copy of the file that `sealed salvage --books` wrote", f.Books), b.Close())
+	}
 	return errors.Join(do(closedBooks{b}), b.Close())
 }
 
