@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/protocol/genesis"
 )
 
 // A State is what has become of an offer of a deal.
@@ -18,6 +19,9 @@ const (
 	OfferAccepted State = "accepted"
 	OfferLapsed   State = "lapsed" // its deadline has passed on the ledger, and no trade accepted it
 	OfferEnded    State = "ended"  // it was accepted, and the deal was then cancelled or voided
+
+	// OfferUnknown is in place of OfferLapsed if the deadline had passed when the ledger's predecessor ended. That ledger may have accepted the offer.
+	OfferUnknown State = "unknown"
 )
 
 // An Offered names an offer of a deal that the member has made or received.
@@ -72,21 +76,23 @@ func (c *Client) Fates(ctx context.Context, offers ...Offered) ([]Fate, error) {
 	fates := make([]Fate, len(offers))
 	for i, o := range offers {
 		entry := accepted[o.Deal]
-		fates[i] = Fate{stateOf(entry, !o.Deadline.After(passed)), entry}
+		fates[i] = Fate{stateOf(entry, o.Deadline, passed, c.member.Ledger().Genesis().Predecessor), entry}
 	}
 	return fates, nil
 }
 
-func stateOf(acceptance Entry, pastDeadline bool) State {
+func stateOf(acceptance Entry, deadline, passed time.Time, old *genesis.Predecessor) State {
 	switch {
 	case acceptance.EndedBy > 0:
 		return OfferEnded
 	case acceptance.Position > 0:
 		return OfferAccepted
-	case pastDeadline:
-		return OfferLapsed
+	case deadline.After(passed):
+		return OfferOpen
+	case old != nil && !deadline.After(old.Ended()):
+		return OfferUnknown
 	}
-	return OfferOpen
+	return OfferLapsed
 }
 
 // Fetch is [Client.Check] by the office's own proof, so that no gateway learns whose trade it is. It reads the trade

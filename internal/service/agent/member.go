@@ -60,7 +60,7 @@ type fateInput struct {
 
 // A Fate is what has become of an offer.
 type Fate struct {
-	State   office.State `json:"state" enum:"open,accepted,lapsed,ended" doc:"An ended offer was accepted, and its deal was then cancelled or voided. Lapsed and ended are final."`
+	State   office.State `json:"state" enum:"open,accepted,lapsed,ended,unknown" doc:"An ended offer was accepted, and its deal was then cancelled or voided. Lapsed and ended are final. An unknown offer expired while an earlier ledger ran, which may have accepted it."`
 	Expires time.Time    `json:"expires"`
 	Trade   *office.Item `json:"trade,omitempty" doc:"The one that accepted it, as the inbox has it."`
 }
