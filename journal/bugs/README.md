@@ -716,6 +716,11 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1312](1312-an-offer-until-after-2106-passed-for-lapsed.md) | An offer that expires after 2106 passed for lapsed | fixed |
 | [1313](1313-a-websocket-took-endless-empty-frames.md) | An office's WebSocket took endless frames that carry nothing | fixed |
 | [1314](1314-an-office-could-pass-a-repeat-off-as-live.md) | An office could have a TypeScript watch give one deal as live twice | fixed |
+| [1380](1380-an-unquoted-comma-still-cut-a-reading.md) | An unquoted comma still cut some readings short | fixed |
+| [1381](1381-an-empty-file-passed-for-salvaged-books.md) | An empty file passed for salvaged books | fixed |
+| [1382](1382-salvage-missed-votes-beside-a-history.md) | Salvage missed a dealer's votes if its history was named by itself | fixed |
+| [1383](1383-a-rotten-deposit-passed-its-check.md) | A rotten backup of the deposit passed its yearly check | fixed |
+| [1384](1384-a-lost-ledgers-deal-passed-for-lapsed.md) | A new ledger's agent said that a deal of the lost ledger had lapsed | fixed |
 | [1390](1390-salvage-called-an-unwitnessed-end-whole.md) | Salvage exited 0 without the end of the log if it was given no late receipt | fixed |
 | [1391](1391-go-took-repeats-on-the-offices-word.md) | An office could have Go's watch give one deal as live twice | fixed |
 | [1392](1392-a-fast-clock-billed-an-offer-on-two-ledgers.md) | A maker with a fast clock could have one offer billed on two ledgers | fixed |
