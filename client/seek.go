@@ -71,7 +71,7 @@ func (m *Member) datedBlock(ctx context.Context, t time.Time, latest func(contex
 	waiting, stop := m.calls.Timed(ctx)
 	defer stop()
 	patience := m.ledger.options.Patience
-	for turn, pause := 0, patience/32; ; turn, pause = turn+1, min(2*pause, patience) {
+	for turn := 0; ; turn++ {
 		tip, err := withQuorum(ctx, m, latest)
 		if err != nil || !blockTime(tip).Before(t) {
 			return tip, err
@@ -82,7 +82,7 @@ func (m *Member) datedBlock(ctx context.Context, t time.Time, latest func(contex
 		}
 		gateways := m.ledger.pool.InUse() // they take turns, since a liar can drop the request
 		m.askForBlock(waiting, gateways[turn%len(gateways)], t)
-		if !retry.Sleep(waiting, pause) {
+		if !retry.Sleep(waiting, retry.Pause(patience/32, patience, turn)) {
 			return nil, notYet(tip, t)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/puppet"
-	"tidewater.example/sealed/internal/net/follow"
 )
 
 type nodeCommand struct {
@@ -42,7 +42,7 @@ func tether(ctx context.Context, parent int) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for os.Getppid() == parent && follow.Sleep(ctx, time.Second) {
+		for os.Getppid() == parent && retry.Sleep(ctx, time.Second) {
 		}
 	}()
 	return ctx

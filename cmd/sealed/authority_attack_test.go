@@ -21,10 +21,10 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/authority"
@@ -295,7 +295,7 @@ func TestStandbysPoisonTheConsole(t *testing.T) {
 		Seats          []seat
 	}
 	for !picture.Recent || slices.ContainsFunc(picture.Seats, func(s seat) bool { return s.Condition != "ready" }) {
-		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 50*time.Millisecond) {
 			t.Fatalf("the console never showed the true committee at work: %+v", picture)
 		}
 		response, err := http.Get(shown.URL + "api/picture")

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -38,7 +38,7 @@ func (c *depositCommand) write(ctx context.Context, out io.Writer) error {
 			return err
 		}
 		d, report := o.Deposit(ctx)
-		for d == nil && len(s.Committee.AuditEras) > 0 && follow.Sleep(ctx, 250*time.Millisecond) {
+		for d == nil && len(s.Committee.AuditEras) > 0 && retry.Sleep(ctx, 250*time.Millisecond) {
 			if again, r := o.Deposit(ctx); again != nil || ctx.Err() == nil { // an answer cut short says nothing
 				d, report = again, r
 			}

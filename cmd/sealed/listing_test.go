@@ -14,14 +14,14 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
 // awaitMonitor waits until a page of a process's monitor holds some text.
 func awaitMonitor(ctx context.Context, p devnet.Process, page, text string) error {
 	var said []byte
-	for follow.Sleep(ctx, 100*time.Millisecond) {
+	for retry.Sleep(ctx, 100*time.Millisecond) {
 		response, err := http.Get(p.LocalMonitor() + page)
 		if err != nil {
 			continue

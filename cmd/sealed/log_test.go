@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
@@ -71,7 +71,7 @@ func TestDealersWhoseLogsAreNotReadEraseTheirSecretsAndStop(t *testing.T) {
 
 func awaitFile(ctx context.Context, t *testing.T, path string, present bool) {
 	t.Helper()
-	for follow.Sleep(ctx, 20*time.Millisecond) {
+	for retry.Sleep(ctx, 20*time.Millisecond) {
 		if _, err := os.Stat(path); (err == nil) == present {
 			return
 		}

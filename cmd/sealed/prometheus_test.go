@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
@@ -142,7 +142,7 @@ func TestPrometheusAnswersEveryQueryOfTheDashboardAndTheRules(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	trading.Go(func() {
-		for follow.Sleep(ctx, 50*time.Millisecond) {
+		for retry.Sleep(ctx, 50*time.Millisecond) {
 			node := cluster.Remote(cluster.Nodes()[0])
 			_, _ = node.Network.Call(ctx, node.Addr, remote.Status, []byte("junk")) // for the series of refusals
 			_, _ = member.Submit(ctx, member.Address(), []byte("trade"))            // the queries show whether any is saved

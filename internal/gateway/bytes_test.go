@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -73,7 +73,7 @@ func checkBytes(t *testing.T, genesisVersion int, most int64, draft func(r *rig,
 	t.Parallel()
 	const trades = 333
 	silent := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
-	slow := func(ctx context.Context) error { follow.Sleep(ctx, 3*time.Second); return ctx.Err() }
+	slow := func(ctx context.Context) error { retry.Sleep(ctx, 3*time.Second); return ctx.Err() }
 	refusing := func(context.Context) error { return code.Overloaded }
 	for name, dealers := range map[string]meteredDealers{
 		"calm":        {},

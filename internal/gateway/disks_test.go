@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -68,7 +68,7 @@ type farDisks struct {
 }
 
 func (n *farDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if m == remote.Deliver && !follow.Sleep(ctx, time.Second) {
+	if m == remote.Deliver && !retry.Sleep(ctx, time.Second) {
 		return nil, ctx.Err()
 	}
 	if m == remote.Deliver && slices.Contains(n.Signing[len(n.Signing)-int(n.full.Load()):], to.Key) {

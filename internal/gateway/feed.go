@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/monotonic"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
@@ -37,7 +38,7 @@ func (g *gateway) feedDealers() {
 			go func() {
 				defer d.feeding.Store(false)
 				g.feed(e.ctx, d.Node)
-				follow.Sleep(e.ctx, tipOfferGap)
+				retry.Sleep(e.ctx, tipOfferGap)
 			}()
 		}
 	}
@@ -51,7 +52,7 @@ func (g *gateway) feed(ctx context.Context, to remote.Node) {
 		call, cancel := context.WithTimeout(ctx, follow.LostAfter)
 		lacked, err := to.Backlog(call, encoded)
 		cancel()
-		if !follow.Sleep(ctx, time.Duration(len(encoded))*time.Second/feedBytesPerSecond) || err != nil || lacked <= sent {
+		if !retry.Sleep(ctx, time.Duration(len(encoded))*time.Second/feedBytesPerSecond) || err != nil || lacked <= sent {
 			return
 		}
 		sent = lacked
@@ -70,7 +71,7 @@ func (g *gateway) offerOf(ctx context.Context, height uint64) (*remote.BlocksRep
 	case coming != nil:
 		return nil, code.Unavailable.Errorf("block %d is yet to come", height)
 	}
-	follow.Sleep(ctx, feedFetchGap)
+	retry.Sleep(ctx, feedFetchGap)
 	ctx, cancel := context.WithTimeout(ctx, 2*fetchTimeout)
 	defer cancel()
 	return first(ctx, g.sitting.Load(), func(ctx context.Context, from remote.Node) (*remote.BlocksReply, error) {

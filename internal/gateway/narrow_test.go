@@ -9,9 +9,9 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/read"
@@ -34,7 +34,7 @@ func (n *narrowLinks) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if m.ID == remote.Read.ID && !follow.Sleep(ctx, n.column) {
+	if m.ID == remote.Read.ID && !retry.Sleep(ctx, n.column) {
 		return nil, ctx.Err()
 	}
 	return reply, err
@@ -54,7 +54,7 @@ func TestAReaderThatFillsTheDealersLinksStopsNeitherReceiptsNorItself(t *testing
 		var served atomic.Int64
 		for range calls {
 			readers.Go(func() {
-				for follow.Sleep(reading, 100*time.Millisecond) {
+				for retry.Sleep(reading, 100*time.Millisecond) {
 					answers, _ := client.Read(reading, r.as(1), columnsRequest())
 					if len(answers) == 2 {
 						served.Add(1)

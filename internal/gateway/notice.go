@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -117,7 +118,7 @@ func (g *gateway) dialWinners(ctx context.Context, winners []committee.Node, ove
 				remote.At(g.Network, winner).Dial(ctx, method.Lane)
 			}
 		})
-		if !follow.Sleep(ctx, over/time.Duration(len(winners))) {
+		if !retry.Sleep(ctx, over/time.Duration(len(winners))) {
 			return
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 )
 
@@ -28,7 +28,7 @@ func (w *clockWatch) wrong() bool { return w.refused.Load() && w.outvoted.Load()
 
 // watchClock asks the dealers while a member disagrees, until ctx ends.
 func (g *gateway) watchClock(ctx context.Context) {
-	for w := &g.members.clock; follow.Sleep(ctx, clockAskGap); {
+	for w := &g.members.clock; retry.Sleep(ctx, clockAskGap); {
 		w.outvoted.Store(w.refused.Load() && g.clockIsOutvoted(ctx))
 	}
 }

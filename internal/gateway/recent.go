@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -20,8 +21,8 @@ const (
 // dealers nothing.
 type recent struct {
 	mu     sync.RWMutex
-	blocks []*kept       // consecutive
-	grown  chan struct{} // closed and replaced at each block
+	blocks []*kept     // consecutive
+	grown  wake.Signal // raised at each block
 	trades int
 	places map[share.ID]place
 }
@@ -56,7 +57,7 @@ func (p place) receipt() []byte { return p.entry.issuer().Receipt(p.index) }
 func (p place) shortReceipt() []byte { return p.entry.issuer().ShortReceipt(p.index) }
 
 func newRecent() *recent {
-	return &recent{grown: make(chan struct{}), places: make(map[share.ID]place)}
+	return &recent{places: make(map[share.ID]place)}
 }
 
 func (r *recent) add(ctx context.Context, scope share.Scope, b *ledger.Block) *kept {
@@ -82,8 +83,7 @@ func (r *recent) add(ctx context.Context, scope share.Scope, b *ledger.Block) *k
 		}
 		r.blocks, r.trades = slices.Delete(r.blocks, 0, 1), r.trades-old.size()
 	}
-	close(r.grown)
-	r.grown = make(chan struct{})
+	r.grown.Raise()
 	return k
 }
 
@@ -132,7 +132,7 @@ func (r *recent) tip() *ledger.Block {
 func (r *recent) watch() (tip *ledger.Block, grown <-chan struct{}) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.blocks[len(r.blocks)-1].block, r.grown
+	return r.blocks[len(r.blocks)-1].block, r.grown.Next()
 }
 
 // last returns the latest block with its manifests, or nil.
@@ -167,5 +167,5 @@ func (r *recent) from(height, position uint64) (blocks []*kept, grown <-chan str
 			return nil, nil
 		}
 	}
-	return nil, r.grown
+	return nil, r.grown.Next()
 }

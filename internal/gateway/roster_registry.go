@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
@@ -32,7 +33,7 @@ func hasGateway(list []genesis.Gateway, key sign.PublicKey) bool {
 // It does so only if a member has shown a grant key, or there is no roster in force at hand to list the gateways.
 func (g *gateway) followRegistry(ctx context.Context) {
 	var known digest.Hash
-	for follow.Sleep(ctx, grantsInterval) {
+	for retry.Sleep(ctx, grantsInterval) {
 		tip, e := g.recent.tip(), g.sitting.Load()
 		wanted := g.limiters.grantees.claimed.Load() || g.lackedRoster() > 0
 		if !wanted || tip == nil || tip.Header.Registry == known {
@@ -73,7 +74,7 @@ func (g *gateway) removed() bool {
 
 // judgeNewcomer waits until the gateway is listed, or ctx ends. It refuses a key that a recent block shows to be no gateway's.
 func (g *gateway) judgeNewcomer(ctx context.Context) error {
-	for g.Newcomer && !g.listed() && follow.Sleep(ctx, grantsInterval) {
+	for g.Newcomer && !g.listed() && retry.Sleep(ctx, grantsInterval) {
 		if !g.caughtUp.Load() {
 			continue
 		}

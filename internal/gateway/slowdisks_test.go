@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -15,7 +15,7 @@ type slowDisks struct{ *fakeDealers }
 
 func (n slowDisks) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	if m == remote.Deliver {
-		follow.Sleep(ctx, 5*time.Second)
+		retry.Sleep(ctx, 5*time.Second)
 	}
 	return n.fakeDealers.Call(ctx, to, m, request)
 }

@@ -14,11 +14,11 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/net/remote/remotetest"
@@ -106,7 +106,7 @@ func (a *aged) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		node.Seat, _ = a.committees[0].SeatOf(to.Key)
 		node.Seat, node.Key, tip = max(node.Seat, 0), a.identities[to.Key], 1
 	} else {
-		follow.Sleep(ctx, 5*time.Millisecond)
+		retry.Sleep(ctx, 5*time.Millisecond)
 		node.Blocks = slices.Clone(a.closings)
 	}
 	if seat, sits := a.committees[agedEpochs].SeatOf(to.Key); sits {

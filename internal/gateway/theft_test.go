@@ -13,10 +13,10 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/net/remote/remotetest"
@@ -79,7 +79,7 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 		return wire.Marshal(new(make(read.AnswerList, len(queries)))), err
 	case n.serve != nil && (m.ID == remote.Lookup.ID || m.ID == remote.Read.ID || m.ID == remote.ReadPast.ID || m.ID == remote.Committee.ID):
 		if to.Key != n.liar {
-			follow.Sleep(ctx, 80*time.Millisecond)
+			retry.Sleep(ctx, 80*time.Millisecond)
 		}
 		return n.serve(m, request, to.Key == n.liar)
 	case later != nil && to.Key == n.liar && m.ID == remote.Tip.ID:
@@ -93,7 +93,7 @@ func (n *robbedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, req
 			node.Seat, node.Key = seat, n.oldKeys[seat]
 		}
 	default:
-		follow.Sleep(ctx, 30*time.Millisecond)
+		retry.Sleep(ctx, 30*time.Millisecond)
 		if seat, sits := n.State.Committee.SeatOf(to.Key); sits {
 			node.Seat, node.Key = seat, n.signers[seat]
 		}

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
@@ -59,7 +60,7 @@ func (g *gateway) askForBlock(timeMs uint64) {
 // proveTip puts the root of a batch of members' challenges to the dealers.
 func (g *gateway) proveTip(ctx context.Context, root digest.Hash) (*attest.TipProof, error) {
 	// Proofs go ahead of new calls, so while those wait for CPU each proof would serve only a few.
-	follow.Sleep(ctx, min(time.Duration(g.turnWait.Load())/4, batch.LongestBeat))
+	retry.Sleep(ctx, min(time.Duration(g.turnWait.Load())/4, batch.LongestBeat))
 	g.tips.proving.Add(1)
 	proof, err := follow.ProveTip(ctx, g.Network, g.verifier, root)
 	g.tips.note(err)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -31,7 +31,7 @@ func (n *undecided) Call(ctx context.Context, to peer.Addr, m peer.Method, reque
 	if n.unreached.Add(-1) >= 0 {
 		return nil, code.Unavailable
 	}
-	if !follow.Sleep(ctx, 500*time.Millisecond) {
+	if !retry.Sleep(ctx, 500*time.Millisecond) {
 		return nil, ctx.Err()
 	}
 	return wire.Marshal(new(remote.TipReply)), nil

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/monotonic"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/net/follow"
 )
 
 const (
@@ -46,7 +46,7 @@ func (w *tipWatch) unproven() bool {
 
 // watchTip keeps the verdict fresh while no member asks, until ctx ends.
 func (g *gateway) watchTip(ctx context.Context) {
-	for follow.Sleep(ctx, time.Second) {
+	for retry.Sleep(ctx, time.Second) {
 		quiet := min(g.stillFor(), monotonic.Since(g.tips.provenAt.Load())) >= proofEvery
 		rested := g.tips.proving.Load() == 0 && monotonic.Since(g.tips.endedAt.Load()) >= time.Second
 		if g.ready.Load() && rested && (quiet || g.tips.failingSince.Load() != 0) {

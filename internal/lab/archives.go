@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/report"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -36,7 +36,7 @@ func (e *Experiment) measureArchives(ctx context.Context, run *report.Run) error
 			return err
 		}
 		run.ArchivedBytes, run.ArchivedTrades = size, trades
-		follow.Sleep(ctx, archivePause+spread)
+		retry.Sleep(ctx, archivePause+spread)
 	}
 	return ctx.Err()
 }

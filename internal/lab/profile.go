@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/meter"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
@@ -24,7 +24,7 @@ const longestProfile = 20 * time.Second
 func (e *Experiment) profile(ctx context.Context, start time.Time, processes []devnet.Process, self *meter.Load) {
 	half := e.Workload.Duration() / 2
 	length := max(time.Second, min(longestProfile, half-time.Second)).Truncate(time.Second)
-	if !follow.Sleep(ctx, time.Until(start)+half) {
+	if !retry.Sleep(ctx, time.Until(start)+half) {
 		return
 	}
 	takers := make(map[string]func(io.Writer) error)
@@ -37,7 +37,7 @@ func (e *Experiment) profile(ctx context.Context, start time.Time, processes []d
 			if err := pprof.StartCPUProfile(w); err != nil {
 				return err
 			}
-			follow.Sleep(ctx, length)
+			retry.Sleep(ctx, length)
 			pprof.StopCPUProfile()
 			return nil
 		}

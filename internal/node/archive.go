@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/cold"
@@ -83,7 +83,7 @@ func (rp *replica) recallVolume(number uint64) (*volume.Index, []*ledger.Block, 
 			return x, closings, err
 		}
 		rp.Log.Error("the index must be rebuilt from the archive, which fails; this node waits for it, or for its history's folder to be removed", "error", err)
-		follow.Sleep(rp.ctx, recallPause)
+		retry.Sleep(rp.ctx, recallPause)
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -98,7 +98,7 @@ func TestAForgedArchiveOpensNoTradeToAStranger(t *testing.T) {
 			if strings.Contains(err.Error(), "archive") { // and not that it is still starting
 				break
 			}
-			follow.Sleep(c.ctx, 50*time.Millisecond)
+			retry.Sleep(c.ctx, 50*time.Millisecond)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -110,7 +110,7 @@ func TestAnEmptiedBucketRefillsFromTheOtherSeats(t *testing.T) {
 		err := readBack(c.ctx, cold.NewReader(c.Genesis, catalogue, server.Open(p.Operator)), c.baseOf(p).Height(), p.Seat)
 		if err == nil {
 			return
-		} else if !follow.Sleep(c.ctx, 100*time.Millisecond) {
+		} else if !retry.Sleep(c.ctx, 100*time.Millisecond) {
 			t.Fatal(err)
 		}
 	}

@@ -11,9 +11,9 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
@@ -59,7 +59,7 @@ func (c *cluster) enact(d ledger.Decree) {
 			break
 		}
 		ok(c.t, c.Decree(c.ctx, d))
-		follow.Sleep(c.ctx, 200*time.Millisecond)
+		retry.Sleep(c.ctx, 200*time.Millisecond)
 	}
 	for _, p := range c.Nodes() {
 		c.until(p, "got the decree", func(s *remote.StatusReply) bool { return s.Decrees >= d.Number })
@@ -148,7 +148,7 @@ func TestANewDealerDoesNotVoteBeforeItsColumnIsDurable(t *testing.T) {
 	c.stop(c.Nodes()[1]) // from now on every block needs the victim's vote
 	for s := new(remote.StatusReply); s.Epoch < 2; {
 		ok(t, c.CallRound(c.ctx, 1))
-		follow.Sleep(c.ctx, 200*time.Millisecond)
+		retry.Sleep(c.ctx, 200*time.Millisecond)
 		var err error
 		s, err = c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
 		ok(t, err)
@@ -162,7 +162,7 @@ func TestANewDealerDoesNotVoteBeforeItsColumnIsDurable(t *testing.T) {
 	}
 	// A dealer reconsiders four times a second whether it may vote.
 	for range 10 {
-		follow.Sleep(c.ctx, 100*time.Millisecond)
+		retry.Sleep(c.ctx, 100*time.Millisecond)
 		s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
 		ok(t, err)
 		if s.Voting {

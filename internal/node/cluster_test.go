@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/gateway"
@@ -224,7 +225,7 @@ func (c *cluster) until(p devnet.Process, what string, test func(*remote.StatusR
 		if err == nil && test(s) {
 			return
 		}
-		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 50*time.Millisecond) {
 			c.t.Fatalf("%s never %s: %+v, %v", p.Name, what, s, err)
 		}
 	}
@@ -240,7 +241,7 @@ func (c *cluster) untilReady(p devnet.Process) {
 		if err == nil && s.Ready {
 			return
 		}
-		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 50*time.Millisecond) {
 			c.t.Fatalf("%s never became ready: %v", p.Name, err)
 		}
 	}

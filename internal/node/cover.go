@@ -88,7 +88,7 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 		if len(spares) > 0 {
 			dl.covers.relayed.Store(id, spares)
 			defer dl.covers.relayed.Delete(id)
-			dl.arrived.raise()
+			dl.arrived.Raise()
 		}
 		searches := dl.covers.needsSearch(id, d)
 		if searches {

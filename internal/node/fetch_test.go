@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -33,7 +33,7 @@ type scripted struct {
 func (scripted) Expect(map[sign.PublicKey]string) {}
 
 func (n scripted) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if !follow.Sleep(ctx, 10*time.Millisecond) {
+	if !retry.Sleep(ctx, 10*time.Millisecond) {
 		return nil, ctx.Err()
 	}
 	_, seat, _ := n.ledger.State.Registry.Node(to.Key)
@@ -114,7 +114,7 @@ func TestForgedSealsInRangesOfBlocksAreNeverStored(t *testing.T) {
 				reply.Blocks, bytes = append(reply.Blocks, *wire.Clone(l.Blocks[h-1])), bytes+weight(l.Blocks[h-1])
 			}
 			if liar := seat >= 5; !liar {
-				follow.Sleep(ctx, 50*time.Millisecond)
+				retry.Sleep(ctx, 50*time.Millisecond)
 			} else if len(reply.Blocks) > 0 {
 				reply.Blocks[len(reply.Blocks)/2].Seal.Signatures[0][0]++
 			}
@@ -178,7 +178,7 @@ func TestOnlyAFarNodeConnectsToItsSourcesAheadOfNeed(t *testing.T) {
 				if m.Lane == remote.Blocks.Lane {
 					dialled.Add(1)
 				}
-				follow.Sleep(ctx, roundTrip)
+				retry.Sleep(ctx, roundTrip)
 				return &remote.StatusReply{Ledger: l.State.Ledger, Height: l.State.Tip.Height + 1}, nil
 			}}, n.follower.catchUp)
 			time.Sleep(10 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/follow"
@@ -31,7 +32,7 @@ type distant struct {
 }
 
 func (d distant) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if !follow.Sleep(ctx, d.roundTrip) {
+	if !retry.Sleep(ctx, d.roundTrip) {
 		return nil, ctx.Err()
 	}
 	return d.Network.Call(ctx, to, m, request)

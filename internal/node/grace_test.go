@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/vigil"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -79,7 +79,7 @@ func (r retiree) hasKeyShares() bool {
 
 func (r retiree) loses(what string, has func() bool) {
 	for r.c.t.Helper(); has(); {
-		if !follow.Sleep(r.c.ctx, 20*time.Millisecond) {
+		if !retry.Sleep(r.c.ctx, 20*time.Millisecond) {
 			r.c.t.Fatalf("%s keeps the %s of epoch %d", r.Name, what, r.epoch)
 		}
 	}
@@ -124,7 +124,7 @@ func TestAnErasureGoesBeforeTheNewTerm(t *testing.T) {
 			case p != victim || op != "sync" || epoch == 0:
 			case strings.Contains(filepath.Base(path), keyring.Prefix):
 				// The save of its new shares lasts until the others have signed a block.
-				for follow.Sleep(c.ctx, 10*time.Millisecond) {
+				for retry.Sleep(c.ctx, 10*time.Millisecond) {
 					s, err := c.Remote(victim).Status(c.ctx, remote.StatusRequest{})
 					if err != nil || s.Epoch == epoch {
 						break

@@ -11,10 +11,10 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -212,7 +212,7 @@ func (g gatewayInLeague) servedOnceItAnswers(p devnet.Process, reader group.Enco
 		if err == nil {
 			return served
 		}
-		if !follow.Sleep(g.c.ctx, 100*time.Millisecond) {
+		if !retry.Sleep(g.c.ctx, 100*time.Millisecond) {
 			g.c.t.Fatalf("%s never answered: %v", p.Name, err)
 		}
 	}
@@ -226,7 +226,7 @@ type slowReturn struct {
 }
 
 func (r slowReturn) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
-	if m.ID == remote.Blocks.ID && r.slow() && !follow.Sleep(ctx, 5*time.Second) {
+	if m.ID == remote.Blocks.ID && r.slow() && !retry.Sleep(ctx, 5*time.Second) {
 		return nil, ctx.Err()
 	}
 	return r.Network.Call(ctx, to, m, request)

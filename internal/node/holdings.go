@@ -94,7 +94,7 @@ func (bf *backfill) prove() error {
 	if err := bf.store.Sync(); err != nil {
 		return err
 	}
-	defer bf.changed.raise()
+	defer bf.changed.Raise()
 	defer p.complete.Store(true)
 	if v.Handover.Joining(bf.self) {
 		bf.Log.Info("this node holds its seat's columns, and asks to take part in draws", "height", p.caughtUpAt.Load())

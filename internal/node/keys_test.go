@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -70,7 +70,7 @@ func TestFalseHeightsUnderOtherKeysEndNoSurvey(t *testing.T) {
 	c.start(victim)
 	// Three rounds of questions, any one of which could have ended the survey.
 	for int(asked.Load()) < 3*len(others) {
-		if !follow.Sleep(c.ctx, 20*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 20*time.Millisecond) {
 			t.Fatal("the dealer does not ask")
 		}
 	}

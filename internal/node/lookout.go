@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -66,7 +67,7 @@ func (so *sources) lookOut() {
 			so.running.Go(func() { so.gather(prover, gatherer) })
 		}
 		so.turnToLatest(verifier)
-		if !follow.Sleep(so.ctx, catchup.LookEvery) {
+		if !retry.Sleep(so.ctx, catchup.LookEvery) {
 			return
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -121,9 +121,9 @@ func (bf *backfill) watchHoles() {
 	seconds := time.NewTicker(time.Second)
 	defer seconds.Stop()
 	for bf.ctx.Err() == nil {
-		changed := bf.changed.next()
+		changed := bf.changed.Next()
 		bf.takeStock()
-		follow.Sleep(bf.ctx, time.Duration(bf.holes.Load().stuck.Count/fillPage)*fillPause/5) // many lost batches must not keep a core busy
+		retry.Sleep(bf.ctx, time.Duration(bf.holes.Load().stuck.Count/fillPage)*fillPause/5) // many lost batches must not keep a core busy
 		select {
 		case <-changed:
 		case <-seconds.C:
@@ -161,7 +161,7 @@ func (bf *backfill) takeStock() {
 	h := &holes{missing: missing, damaged: damaged, stuck: stuck, seat: v.seat, epoch: v.Committee.Epoch}
 	h.stocked = bf.judge(v, h)
 	bf.holes.Store(h)
-	bf.judged.raise()
+	bf.judged.Raise()
 }
 
 // isWithin reports whether spans hold every position of a gap's batch.

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -28,7 +28,7 @@ func (fo *follower) offeredBacklog() func(context.Context, peer.Caller, *remote.
 		}
 		defer busy.Delete(from.Key)
 		if err := fo.takeBacklog(committee.Node{Key: from.Key}, offer); err != nil {
-			follow.Sleep(fo.ctx, blockWait) // which bounds the forgeries that one gateway can have checked
+			retry.Sleep(fo.ctx, blockWait) // which bounds the forgeries that one gateway can have checked
 			return nil, err
 		}
 		lacked, _ := fo.lacked()

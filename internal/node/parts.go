@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/internal/base/pacer"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -60,8 +61,8 @@ type replica struct {
 
 	view    atomic.Pointer[view]
 	floor   atomic.Pointer[floor]
-	changed signal // the tip moved, a term began, or the node caught up
-	arrived signal // a manifest was stored
+	changed wake.Signal // the tip moved, a term began, or the node caught up
+	arrived wake.Signal // a manifest was stored
 
 	caughtUp  atomic.Bool // a quorum was seen to be no further along
 	answering atomic.Bool // that, or all that could be reached were
@@ -140,9 +141,9 @@ type backfill struct {
 	proof      proof
 	owesSpares atomic.Bool
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
-	judged     signal                            // holes was replaced
+	judged     wake.Signal                       // holes was replaced
 	judgedTips trail                             // only for watchHoles
-	filled     signal                            // a column was fetched
+	filled     wake.Signal                       // a column was fetched
 	gathering  *semaphore.Weighted               // bytes of the columns that may be gathered at once
 	idlers     sync.Map                          // by key, until when a pool mate is not waited for
 	supplies   supply.Record                     // whether the dealers' spares have lately helped

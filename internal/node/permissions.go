@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/permit"
@@ -145,7 +145,7 @@ func (bf *backfill) serveRefusals(context.Context, peer.Caller, []byte) ([]byte,
 // logRefusals logs each refusal that lasts, once.
 func (bf *backfill) logRefusals() {
 	looks := make(map[string]int)
-	for follow.Sleep(bf.ctx, refusalsEvery) {
+	for retry.Sleep(bf.ctx, refusalsEvery) {
 		before := looks
 		looks = make(map[string]int)
 		for _, sentence := range bf.refusals() {

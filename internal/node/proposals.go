@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
@@ -34,7 +35,7 @@ const (
 // proposals is a term's work on abridged proposals.
 type proposals struct {
 	certificates abridge.Cache
-	offered      signal
+	offered      wake.Signal
 	asking       [quorum.MaxSeats]atomic.Bool
 
 	mu             sync.Mutex
@@ -45,7 +46,7 @@ type proposals struct {
 // noteOffer keeps a gateway's certificate, unchecked, since a proposal may name it before the check is done.
 func (p *proposals) noteOffer(gateway sign.PublicKey, c *batch.Certificate) {
 	p.certificates.Add(gateway, c)
-	p.offered.raise()
+	p.offered.Raise()
 }
 
 func (p *proposals) allow(seat, bytes int) bool {

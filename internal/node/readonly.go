@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/overlay"
@@ -101,8 +101,8 @@ func (c *Config) probeRoom() error {
 // awaitRoom ends a read-only run once the disk has twice the room below which such a run begins.
 func (pr *process) awaitRoom() {
 	c := &pr.readOnly.beneath
-	follow.Sleep(pr.ctx, pr.readOnly.patience)
-	for follow.Sleep(pr.ctx, measureEvery) {
+	retry.Sleep(pr.ctx, pr.readOnly.patience)
+	for retry.Sleep(pr.ctx, measureEvery) {
 		usage, _ := c.FS.GetDiskUsage(c.Dir) // for the metric, which is 0 if that is unknown
 		pr.room.free.Store(usage.AvailBytes)
 		err := c.checkFree(2)
@@ -149,7 +149,7 @@ func (fo *follower) skim(head ledger.Chain, run []ledger.Block) []ledger.Block {
 	if epoch := head.Committee.Epoch; epoch > fo.rotation.sitting() {
 		fo.rotation.succeed(epoch) // the keeper then erases from memory and from the overlay alone
 	}
-	fo.changed.raise()
+	fo.changed.Raise()
 	return nil
 }
 
@@ -194,7 +194,7 @@ func (rp *replica) noteSealedIn(epoch uint64) {
 	defer r.noting.Unlock()
 	if epoch > r.sealedIn.Load() {
 		r.sealedIn.Store(epoch)
-		rp.changed.raise()
+		rp.changed.Raise()
 	}
 }
 
@@ -202,7 +202,7 @@ func (rp *replica) noteSealedIn(epoch uint64) {
 func (rp *replica) eraseBeneath() {
 	c := &rp.readOnly.beneath
 	for erased := uint64(0); rp.ctx.Err() == nil; {
-		changed := rp.changed.next()
+		changed := rp.changed.Next()
 		if first := rp.readOnly.sealedIn.Load(); first > erased {
 			erased = first
 			rp.must(rp.sentry.Erase(first), "erasing from the full disk")

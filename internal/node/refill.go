@@ -62,7 +62,7 @@ func (h archiveHost) HasReached(ctx context.Context, id sign.PublicKey, height u
 	return err == nil && s.Height >= height && s.Missing < fillPage
 }
 
-func (h archiveHost) Stocked() { h.changed.raise() }
+func (h archiveHost) Stocked() { h.changed.Raise() }
 
 func (h archiveHost) want(priority fetch.Priority, bytes int) fetch.Want {
 	v := h.now()

@@ -83,7 +83,7 @@ func TestADrawEndsTheWaitForAPoolMate(t *testing.T) {
 		n.ctx, n.store, n.Network = t.Context(), history, new(silent)
 		seated := n.now()
 		n.view.Store(&view{seated.State, nil, &directory{seat: 0}})
-		time.AfterFunc(time.Second, func() { n.view.Store(seated); n.changed.raise() })
+		time.AfterFunc(time.Second, func() { n.view.Store(seated); n.changed.Raise() })
 		began := time.Now()
 		n.backfill.awaitRepairer(offer.Certificate.Batch, n.now().repairers(offer.Certificate.Batch))
 		if time.Since(began) != time.Second {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -41,7 +41,7 @@ func (g *grantsAhead) revoke(v *view, key group.Encoded) bool {
 // lookAheadAtGrants runs until the epoch ends. It asks nobody on a ledger that is merely idle.
 func (t *term) lookAheadAtGrants() {
 	height := t.dealer.now().Tip.Height
-	for seat := random.Shared.IntN(len(t.dealers)); follow.Sleep(t.ctx, lookAheadEvery); {
+	for seat := random.Shared.IntN(len(t.dealers)); retry.Sleep(t.ctx, lookAheadEvery); {
 		v := t.dealer.now()
 		matters := t.grantsAhead.used.Swap(false) || v.Tip.Height > height && len(v.Registry.Grants) > 0
 		height = v.Tip.Height

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -34,7 +34,7 @@ func TestADealerStopsServingARevokedGrantBeforeItHasTheBlock(t *testing.T) {
 	}
 	back.Store(true)
 	for thief.servedOnceItAnswers(lagging, key) {
-		if !follow.Sleep(c.ctx, 100*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 100*time.Millisecond) {
 			t.Fatal("the dealer reaches its peers, and goes on serving the grant")
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 // All nodes keep the same history, so disks of one size fill on the same day, and a failed write
@@ -64,7 +64,7 @@ var errNoRoom = code.NoRoom.Errorf("this dealer's disk is nearly full, so it tak
 
 // watchRoom measures the disk for as long as the node runs.
 func (pr *process) watchRoom() {
-	for hung := false; follow.Sleep(pr.ctx, measureEvery); {
+	for hung := false; retry.Sleep(pr.ctx, measureEvery); {
 		was := hung
 		if hung = pr.writes.hung(); hung && !was {
 			pr.Log.Error("a write to the disk has not returned, so this node neither takes trades nor votes; check the volumes of its data and its key", "dir", pr.Dir, "key", pr.KeyFile)

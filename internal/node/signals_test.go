@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/authority"
@@ -36,7 +36,7 @@ func (c *cluster) observe() (*status.Observer, *status.Survey) {
 		if err == nil && s.Recent {
 			return o, s
 		}
-		if !follow.Sleep(c.ctx, 50*time.Millisecond) {
+		if !retry.Sleep(c.ctx, 50*time.Millisecond) {
 			c.t.Fatalf("no tip was confirmed: %v", err)
 		}
 	}
@@ -179,7 +179,7 @@ func TestStatusNeedsAGatewayThatReachesAQuorumWithRoom(t *testing.T) {
 	ok(t, report.Err())
 	cut.Store(true)
 	for reached := true; reached; {
-		follow.Sleep(c.ctx, 20*time.Millisecond)
+		retry.Sleep(c.ctx, 20*time.Millisecond)
 		gateway, err := o.AskGateway(c.ctx, c.Genesis.Gateways[0])
 		ok(t, err)
 		reached = gateway.Seats[far.Seat].Up

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/batch"
 )
 
@@ -39,7 +39,7 @@ func (rp *replica) tendSpares() {
 			rp.Log.Warn("dropped spare columns for want of room", "bytes", dropped-reported, "kept_bytes", rp.spares.Bytes())
 			reported = dropped
 		}
-		follow.Sleep(rp.ctx, spareReview)
+		retry.Sleep(rp.ctx, spareReview)
 	}
 }
 

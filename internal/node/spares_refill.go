@@ -39,7 +39,7 @@ func (bf *backfill) refillSpares() {
 		}
 	}
 	bf.owesSpares.Store(false)
-	bf.changed.raise()
+	bf.changed.Raise()
 }
 
 // refillSpares goes back from the tip through this round and the last, and stops at the cap or at a failure.

@@ -6,17 +6,18 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wake"
 )
 
 // await waits until done holds, which it must come to do along with a raise of s.
-func await(ctx context.Context, s *signal, patience time.Duration, done func() bool) bool {
+func await(ctx context.Context, s *wake.Signal, patience time.Duration, done func() bool) bool {
 	if done() {
 		return true
 	}
 	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	for {
-		raised := s.next()
+		raised := s.Next()
 		if done() {
 			return true
 		}
@@ -27,30 +28,6 @@ func await(ctx context.Context, s *signal, patience time.Duration, done func() b
 		case <-ctx.Done():
 			return false
 		}
-	}
-}
-
-// A signal wakes everyone who waits for it.
-type signal struct {
-	mu sync.Mutex
-	ch chan struct{}
-}
-
-func (s *signal) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ch == nil {
-		s.ch = make(chan struct{})
-	}
-	return s.ch
-}
-
-func (s *signal) raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ch != nil {
-		close(s.ch)
-		s.ch = nil
 	}
 }
 

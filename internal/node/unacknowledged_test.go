@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -30,7 +30,7 @@ func TestStatusSeesAGatewayWhoseBatchesNoDealerTakes(t *testing.T) {
 		if report.Problem == "no gateway says that it takes trades" {
 			break
 		}
-		if !follow.Sleep(c.ctx, time.Second) {
+		if !retry.Sleep(c.ctx, time.Second) {
 			t.Fatalf("no trade can be saved, and the report's problem is %q", report.Problem)
 		}
 	}

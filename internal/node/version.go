@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -31,7 +32,7 @@ func (fo *follower) stopIfTooOld() {
 	fo.answering.Store(false)
 	fo.Log.Error("this node only serves its history, and exits once the new committee has sealed a block", "error", tooOld)
 	for fo.rotation.attended.Load() <= sitting.Epoch || !fo.hasSealed(sitting) {
-		if !follow.Sleep(fo.ctx, askSuccessorsEvery) {
+		if !retry.Sleep(fo.ctx, askSuccessorsEvery) {
 			return
 		}
 	}

@@ -72,7 +72,7 @@ func (fo *follower) confirmWatermark(level, now catchup.Place) error {
 	if !fo.mark.Mark().Unsure || fo.mark.StandsIn() || !level.Bounds(now) {
 		return nil
 	}
-	defer fo.changed.raise()
+	defer fo.changed.Raise()
 	return fo.mark.Confirm(now.Epoch)
 }
 
@@ -107,7 +107,7 @@ func (fo *follower) restoreTip() {
 		return
 	}
 	for {
-		changed := fo.changed.next()
+		changed := fo.changed.Next()
 		v := fo.now()
 		if !fo.rolledBack(v) {
 			return

@@ -1,4 +1,4 @@
-// Package recent is a map that forgets what has not been used lately.
+// Package recent has the caches, which forget what has not been used lately.
 package recent
 
 // A Map keeps its entries in two generations. Using an entry moves it to the newer. When that is full it becomes

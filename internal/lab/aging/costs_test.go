@@ -23,6 +23,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -30,7 +31,6 @@ import (
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/gateway"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/net/remote/remotetest"
@@ -271,7 +271,7 @@ func (n *scriptedNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, r
 	n.mu.Lock()
 	kind, lies := n.liars[to.Key]
 	n.mu.Unlock()
-	if !lies && !follow.Sleep(ctx, honestDelay) {
+	if !lies && !retry.Sleep(ctx, honestDelay) {
 		return nil, ctx.Err()
 	}
 	n.mu.Lock()

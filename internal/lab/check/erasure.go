@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/tap"
 	"tidewater.example/sealed/internal/lab/vigil"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
 )
@@ -70,7 +70,7 @@ func (s *Suspect) awaitErasure(ctx context.Context, retired uint64, deadline tim
 			last = looks[len(looks)-1]
 		}
 		gone := last.Sitting >= retired && !slices.ContainsFunc(last.Holds, func(epoch uint64) bool { return epoch < retired })
-		if gone || late || !s.Sound || !follow.Sleep(ctx, 250*time.Millisecond) {
+		if gone || late || !s.Sound || !retry.Sleep(ctx, 250*time.Millisecond) {
 			return looks, ctx.Err()
 		}
 	}

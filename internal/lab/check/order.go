@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -135,7 +136,7 @@ func awaitTip(ctx context.Context, node remote.Node) uint64 {
 		if err == nil {
 			return status.Height
 		}
-		if code.Of(err) != code.Unavailable || !follow.Sleep(ctx, 100*time.Millisecond) {
+		if code.Of(err) != code.Unavailable || !retry.Sleep(ctx, 100*time.Millisecond) {
 			return 0
 		}
 	}
@@ -227,7 +228,7 @@ func blockAt(ctx context.Context, node remote.Node, height uint64) (*ledger.Bloc
 		case reply.Tip > tip:
 			tip, moved = reply.Tip, time.Now()
 		}
-		follow.Sleep(ctx, 100*time.Millisecond)
+		retry.Sleep(ctx, 100*time.Millisecond)
 	}
 	return nil, fmt.Errorf("stuck before block %d", height)
 }

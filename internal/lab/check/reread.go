@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/read"
 )
 
@@ -199,7 +199,7 @@ func (r *Readers) Resettle(ctx context.Context, h *history.History, o *Order, f 
 			defer cancel()
 			stalled := time.AfterFunc(patience, cancel)
 			defer stalled.Stop()
-			for ; next <= end && reading.Err() == nil; follow.Sleep(reading, 100*time.Millisecond) {
+			for ; next <= end && reading.Err() == nil; retry.Sleep(reading, 100*time.Millisecond) {
 				for got, err := range office.Settle(reading, next, true) {
 					if err != nil {
 						break

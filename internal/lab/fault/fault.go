@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/thief"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -174,7 +174,7 @@ func (d *Director) keepApart(ctx context.Context, f *fault) {
 		case <-other.done:
 		default:
 			<-other.done
-			follow.Sleep(ctx, gap)
+			retry.Sleep(ctx, gap)
 		}
 	}
 }
@@ -186,7 +186,7 @@ func (d *Director) shareAVictim(f, other *fault) bool {
 }
 
 func (d *Director) sleep(ctx context.Context, until time.Duration) {
-	follow.Sleep(ctx, until-time.Since(d.start))
+	retry.Sleep(ctx, until-time.Since(d.start))
 }
 
 // roll names the victims for the log.
@@ -260,7 +260,7 @@ func (d *Director) handOverBy(ctx context.Context, call ledger.Decree) error {
 			for decrees := d.ledger.sight().Decrees; d.ledger.sight().Decrees == decrees && calling.Err() == nil; {
 				call.Number = decrees + 1
 				_ = d.cluster.Decree(calling, call) // or else again
-				follow.Sleep(calling, time.Second)
+				retry.Sleep(calling, time.Second)
 			}
 		}()
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -51,7 +51,7 @@ func watch(ctx context.Context, c *devnet.Cluster, avoid func(devnet.Process) bo
 	w, nodes := new(watcher), c.Nodes()
 	w.latest.Store(&sight{State: ledger.NewState(c.Genesis)})
 	go func() {
-		for follow.Sleep(ctx, 10*glance) {
+		for retry.Sleep(ctx, 10*glance) {
 			from := nodes[rand.IntN(len(nodes))]
 			// When all are faulty, any will do.
 			for !(avoid(from) && slices.ContainsFunc(nodes, func(p devnet.Process) bool { return !avoid(p) })) && w.pull(ctx, c.Remote(from)) {
@@ -146,7 +146,7 @@ func (w *watcher) await(ctx context.Context, patience time.Duration, what string
 
 func until(ctx context.Context, patience time.Duration, what string, done func() bool) error {
 	for began := time.Now(); !done(); {
-		if time.Since(began) > patience || !follow.Sleep(ctx, glance) {
+		if time.Since(began) > patience || !retry.Sleep(ctx, glance) {
 			return fmt.Errorf("waited %v in vain for %s", time.Since(began).Round(time.Second), what)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/follow"
@@ -85,7 +86,7 @@ func (j junkRoots) save(ctx context.Context, split *share.Split) (receipt []byte
 	for _, dealer := range dealers {
 		dealer.Certify(wire.Marshal(&batch.Offer{Certificate: c}))
 	}
-	for id := trade.ID(); follow.Sleep(ctx, 100*time.Millisecond); {
+	for id := trade.ID(); retry.Sleep(ctx, 100*time.Millisecond); {
 		if found, err := j.gateway.Lookup(ctx, &api.LookupRequest{Id: id[:], Challenge: make([]byte, 32)}); err == nil && found.Receipt != nil {
 			j.lied()
 			return found.Receipt

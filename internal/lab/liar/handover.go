@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -195,7 +195,7 @@ func (p *parrot) serve(_ context.Context, r request) ([]byte, error) {
 }
 
 func (p *parrot) plot(ctx context.Context) {
-	for follow.Sleep(ctx, plotEvery) {
+	for retry.Sleep(ctx, plotEvery) {
 		p.mu.Lock()
 		if len(p.heard) > 0 {
 			p.lied()

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -120,7 +120,7 @@ func (i *insider) broadcast(m peer.Method, data []byte) {
 // lure has nodes come and ask for blocks, by a vote from a later epoch. It is how
 // a liar whom nobody would ask gets to lie.
 func (i *insider) lure(ctx context.Context, while func() bool) {
-	for pools := i.self.Genesis.Pools; follow.Sleep(ctx, plotEvery); {
+	for pools := i.self.Genesis.Pools; retry.Sleep(ctx, plotEvery); {
 		pool := pools[rand.IntN(len(pools))]
 		if n := pool[rand.IntN(len(pool))]; n.Key != i.self.ID && while() {
 			vote := binary.BigEndian.AppendUint64([]byte{1}, i.status().Epoch+1)

@@ -3,8 +3,8 @@ package liar
 import (
 	"context"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -18,7 +18,7 @@ import (
 // keeps its standing and its vote.
 func (i *insider) spendRekeys(ctx context.Context) {
 	var last ratchet.Note // the node's latest on the ledger
-	for height := uint64(1); follow.Sleep(ctx, plotEvery); {
+	for height := uint64(1); retry.Sleep(ctx, plotEvery); {
 		for b := new(ledger.Block); height <= i.status().Height && i.ask(remote.Block, new(remote.Height(height)), b); height++ {
 			for _, note := range b.Body.Notes {
 				if rekey := handover.RekeyIn(note.Handover); rekey != nil && rekey.Node == i.self.ID {

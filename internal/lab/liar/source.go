@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/attest"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -243,7 +243,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 	switch r.method {
 	case remote.Blocks:
 		d.lied()
-		follow.Sleep(ctx, drip)
+		retry.Sleep(ctx, drip)
 		return edit(d.honest, r, func(reply *remote.BlocksReply) bool {
 			if reply.Blocks, reply.Batches = reply.Blocks[:min(1, len(reply.Blocks))], nil; oneIn(4) {
 				reply.Blocks = nil

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
@@ -36,7 +36,7 @@ type twins struct {
 }
 
 func (t *twins) plot(ctx context.Context) {
-	for follow.Sleep(ctx, plotEvery) {
+	for retry.Sleep(ctx, plotEvery) {
 		if s := t.status(); s.Voting {
 			t.double(ctx, s.Epoch)
 		}
@@ -57,7 +57,7 @@ func (t *twins) double(ctx context.Context, epoch uint64) {
 	defer stop()
 	go func() {
 		defer stop()
-		for follow.Sleep(ctx, plotEvery) && t.status().Epoch == epoch {
+		for retry.Sleep(ctx, plotEvery) && t.status().Epoch == epoch {
 		}
 	}()
 	second := &twin{Network: t.links, twins: t}

@@ -15,9 +15,9 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/office"
 )
 
@@ -215,7 +215,7 @@ func (l *Load) hearAll(ctx context.Context, sent <-chan struct{}) {
 			}
 		}
 		if l.Parts > 1 {
-			follow.Sleep(ctx, l.Workload.Duration()+Drain-time.Since(l.Start))
+			retry.Sleep(ctx, l.Workload.Duration()+Drain-time.Since(l.Start))
 		}
 		// A member that is still owed a trade, which may never have been saved, waits until the ledger's time rules it out.
 		over := time.Since(l.Start)
@@ -223,7 +223,7 @@ func (l *Load) hearAll(ctx context.Context, sent <-chan struct{}) {
 		for _, w := range h.watchers {
 			w.watch.Expect(l.Start.Add(over + blockLead))
 		}
-		for follow.Sleep(ctx, time.Second) {
+		for retry.Sleep(ctx, time.Second) {
 			if time.Since(l.Start)-max(over, time.Duration(h.answered.Load())) > workload.HearAgainWithin {
 				return
 			}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -30,7 +30,7 @@ func (l *Load) admitNewcomers(ctx context.Context, sent <-chan struct{}) {
 	for i := 0; i < len(l.residents); i += residentsPerNewcomer {
 		arrival := first.Add(arrivalSpan * time.Duration(i) / time.Duration(len(l.residents)))
 		all.Go(func() {
-			for follow.Sleep(ctx, time.Until(arrival)) && l.fetchRoster(ctx, int(l.residents[i])) {
+			for retry.Sleep(ctx, time.Until(arrival)) && l.fetchRoster(ctx, int(l.residents[i])) {
 				served.Add(1)
 			}
 		})
@@ -52,7 +52,7 @@ func (l *Load) fetchRoster(ctx context.Context, controller int) bool {
 		if _, _, err := m.RosterInForce(ctx); err == nil {
 			return true
 		}
-		if !follow.Sleep(ctx, newcomerPause) {
+		if !retry.Sleep(ctx, newcomerPause) {
 			return false
 		}
 	}

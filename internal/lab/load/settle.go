@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/net/follow"
 )
 
 const (
@@ -30,7 +30,7 @@ func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 			due += uint64(t.OnLedger())
 		}
 		<-sent
-		for at, moved := next.Load(), time.Now(); follow.Sleep(ctx, settlePause); {
+		for at, moved := next.Load(), time.Now(); retry.Sleep(ctx, settlePause); {
 			if next.Load() != at {
 				at, moved = next.Load(), time.Now()
 			}
@@ -43,7 +43,7 @@ func (l *Load) settleAll(ctx context.Context, sent <-chan struct{}) {
 	}()
 
 	office := l.shared[0].Member(l.Settlement)
-	for follow.Sleep(ctx, settlePause) {
+	for retry.Sleep(ctx, settlePause) {
 		for t, err := range office.Settle(ctx, next.Load(), true) {
 			if err != nil {
 				if ctx.Err() == nil {

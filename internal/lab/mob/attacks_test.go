@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/net/remote"
@@ -58,7 +58,7 @@ func (a attack) mount(ctx context.Context, key credential, victim devnet.Process
 	var links sync.WaitGroup
 	for range 8 {
 		links.Go(func() {
-			for pause := rand.N(spread); follow.Sleep(ctx, pause); pause = time.Second {
+			for pause := rand.N(spread); retry.Sleep(ctx, pause); pause = time.Second {
 				if conn, err := dialer.DialContext(ctx, "tcp", victim.Address); err == nil {
 					a.press(ctx, key, conn.(*tls.Conn))
 				}
@@ -78,7 +78,7 @@ func (a attack) press(ctx context.Context, key credential, conn *tls.Conn) {
 		go io.Copy(io.Discard, conn)
 	}
 	for {
-		if _, err := conn.Write(a.bytes); err != nil || !follow.Sleep(ctx, a.every) {
+		if _, err := conn.Write(a.bytes); err != nil || !retry.Sleep(ctx, a.every) {
 			return
 		}
 	}

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -62,7 +62,7 @@ func TestHonestStandbys(t *testing.T) {
 		var fetching sync.WaitGroup
 		defer fetching.Wait()
 		fetching.Go(func() {
-			for follow.Sleep(ctx, time.Second) {
+			for retry.Sleep(ctx, time.Second) {
 				for range 4 {
 					fetching.Go(func() {
 						began := time.Now()
@@ -116,7 +116,7 @@ func TestHandover(t *testing.T) {
 			defer stop()
 			trades := make(chan *timings, 1)
 			go func() { trades <- s.trade(trading) }()
-			follow.Sleep(ctx, spread)
+			retry.Sleep(ctx, spread)
 			must(t, c.Start(late))
 			began := time.Now()
 			must(t, errors.Join(c.Handover(ctx), c.Handover(ctx)))
@@ -124,7 +124,7 @@ func TestHandover(t *testing.T) {
 			stop()
 			t.Logf("trades: %v", <-trades)
 			for slices.ContainsFunc(c.Statuses(ctx, c.Nodes()), func(s *remote.StatusReply) bool { return s == nil || s.Round < 3 || s.Missing > 0 }) {
-				if !follow.Sleep(ctx, 100*time.Millisecond) {
+				if !retry.Sleep(ctx, 100*time.Millisecond) {
 					t.Fatal("a node never had every block and column")
 				}
 			}
@@ -245,13 +245,13 @@ func (s *scene) measure(act func(context.Context, credential)) {
 	var pulls timings
 	all.Go(func() { trades = s.trade(ctx) })
 	all.Go(func() {
-		for victim := s.reach(s.keys[0]); follow.Sleep(ctx, 100*time.Millisecond); {
+		for victim := s.reach(s.keys[0]); retry.Sleep(ctx, 100*time.Millisecond); {
 			began := time.Now()
 			_, err := victim.Blocks(ctx, remote.BlocksRequest{Position: 1, Manifests: true})
 			pulls.add(ctx, began, err)
 		}
 	})
-	for follow.Sleep(ctx, 20*time.Millisecond) && s.peak() < *ceiling {
+	for retry.Sleep(ctx, 20*time.Millisecond) && s.peak() < *ceiling {
 	}
 	peak, lasted := s.peak(), time.Since(began)
 	cancel()

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/net/pin/pintest"
@@ -31,7 +31,7 @@ func TestUnfinishedTLSMessagesDoNotAddUp(t *testing.T) {
 			var held atomic.Int32
 			for i := range 8 * len(s.keys) {
 				links.Go(func() {
-					follow.Sleep(ctx, rand.N(2*spread))
+					retry.Sleep(ctx, rand.N(2*spread))
 					var keyLog strings.Builder
 					config := pin.Client(func(sign.PublicKey) bool { return true })
 					config.NextProtos, config.KeyLogWriter = []string{"sealed/1"}, &keyLog
@@ -46,7 +46,7 @@ func TestUnfinishedTLSMessagesDoNotAddUp(t *testing.T) {
 					if peer.Introduce(conn, key.id, key.secret) != nil || conn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 						return
 					}
-					follow.Sleep(ctx, time.Second)
+					retry.Sleep(ctx, time.Second)
 					if attacks {
 						conn.NetConn().Write(pintest.UnfinishedMessage(keyLog.String()))
 					}

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -89,7 +89,7 @@ func TestUnfinishedRepliesDoNotAddUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
 	defer cancel()
 	began, before, laterEpoch := time.Now(), s.peak(), binary.BigEndian.AppendUint64([]byte{1}, 1<<40)
-	for i := 0; follow.Sleep(ctx, 125*time.Millisecond) && s.peak() < limit; i++ {
+	for i := 0; retry.Sleep(ctx, 125*time.Millisecond) && s.peak() < limit; i++ {
 		liars[i%len(liars)].Send(victim, remote.Accuse, accusation)
 		liars[i%len(liars)].Send(victim, remote.Vote, laterEpoch)
 	}
@@ -119,7 +119,7 @@ func TestUnfinishedRepliesDoNotAddUpAtAGateway(t *testing.T) {
 	must(t, s.Start(s.victim))
 	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
 	defer cancel()
-	for follow.Sleep(ctx, 125*time.Millisecond) && s.peak() < limit {
+	for retry.Sleep(ctx, 125*time.Millisecond) && s.peak() < limit {
 	}
 	t.Logf("the gateway asked for %d replies, and had at most %d MiB", asked.Load(), s.peak())
 	if s.peak() >= limit || asked.Load() < standbys {

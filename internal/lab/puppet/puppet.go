@@ -15,12 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/lab/cable"
 	"tidewater.example/sealed/internal/lab/liar"
 	"tidewater.example/sealed/internal/lab/power"
 	"tidewater.example/sealed/internal/lab/tap"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
@@ -172,7 +172,7 @@ func (p *puppet) play(ctx context.Context, o daemon.Options, process program) er
 	defer stop()
 	p.obey(ctx) // before it can say a word
 	go func() {
-		for follow.Sleep(ctx, Poll) {
+		for retry.Sleep(ctx, Poll) {
 			p.obey(ctx)
 		}
 	}()

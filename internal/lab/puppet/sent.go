@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -35,7 +35,7 @@ func (s Strings) keepCount(ctx context.Context, thisLife *atomic.Uint64) error {
 		return err
 	}
 	defer f.Close()
-	for written := uint64(0); follow.Sleep(ctx, countEvery); {
+	for written := uint64(0); retry.Sleep(ctx, countEvery); {
 		if thisLife.Load() == written {
 			continue
 		}

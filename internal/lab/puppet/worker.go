@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/cable"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
@@ -22,7 +22,7 @@ func RunIfWorker() {
 		orders := strings.Orders()
 		panel.Set(orders.Conditions)
 		go func() {
-			for follow.Sleep(context.Background(), Poll) {
+			for retry.Sleep(context.Background(), Poll) {
 				if next := strings.Orders(); next.Serial != orders.Serial {
 					orders = next
 					panel.Set(orders.Conditions)

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/guide"
-	"tidewater.example/sealed/internal/net/follow"
 )
 
 const traders = 16
@@ -83,7 +83,7 @@ func followTheGuides(t *testing.T, m machine) {
 	})
 	tell := func(file string) { check(os.WriteFile(filepath.Join(dir, file), nil, 0o600)) }
 	await := func(file string) {
-		for follow.Sleep(running, 50*time.Millisecond) {
+		for retry.Sleep(running, 50*time.Millisecond) {
 			if _, err := os.Stat(filepath.Join(dir, file)); err == nil {
 				return
 			}

@@ -11,10 +11,10 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/lab/sim"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -105,15 +105,15 @@ func (l lie) wait(ctx context.Context) error {
 	switch l.Act {
 	case Drop:
 		// A caller may try again at once, and simulated time passes only while everyone waits.
-		follow.Sleep(ctx, time.Millisecond)
+		retry.Sleep(ctx, time.Millisecond)
 		return code.Unavailable.Errorf("not now")
 	case Refuse:
-		follow.Sleep(ctx, time.Millisecond)
+		retry.Sleep(ctx, time.Millisecond)
 		return oneOf(random.Shared, excuses...)
 	case Stall:
 		<-ctx.Done()
 	case Delay:
-		follow.Sleep(ctx, ms(l.DelayMs))
+		retry.Sleep(ctx, ms(l.DelayMs))
 	default:
 		return nil
 	}

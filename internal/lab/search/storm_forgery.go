@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -295,9 +295,9 @@ func (f stormFilter) falsify(m peer.Method, request, reply []byte, err error) ([
 // plot has a lying node say things unprompted.
 func (f stormFilter) plot() {
 	t, r := f.t, random.Shared
-	for pace := oneOf(r, 30, 30, 200, 1000); follow.Sleep(f.ctx, ms(1+r.IntN(pace))); {
+	for pace := oneOf(r, 30, 30, 200, 1000); retry.Sleep(f.ctx, ms(1+r.IntN(pace))); {
 		if !f.lies() {
-			follow.Sleep(f.ctx, time.Second)
+			retry.Sleep(f.ctx, time.Second)
 			continue
 		}
 		t.mu.Lock()

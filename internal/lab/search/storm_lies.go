@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -184,14 +184,14 @@ func (f stormFilter) Send(to peer.Addr, m peer.Method, message []byte) {
 func (f stormFilter) await(ctx context.Context, a Act, wait time.Duration) error {
 	switch a {
 	case Drop, Refuse:
-		follow.Sleep(ctx, 5*time.Millisecond) // a caller may try again at once, and time passes only while all wait
+		retry.Sleep(ctx, 5*time.Millisecond) // a caller may try again at once, and time passes only while all wait
 		if a == Refuse {
 			return oneOf(random.Shared, excuses...)
 		}
 		return code.Unavailable.Errorf("not now")
 	case Stall:
 		for calm := f.t.calm.Load(); calm == f.t.calm.Load() && (f.t.storming() || f.self.role() == silent); {
-			if !follow.Sleep(ctx, 5*time.Second) {
+			if !retry.Sleep(ctx, 5*time.Second) {
 				break
 			}
 		}

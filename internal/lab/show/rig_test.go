@@ -27,12 +27,12 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab"
 	"tidewater.example/sealed/internal/lab/fault"
 	"tidewater.example/sealed/internal/lab/history"
 	"tidewater.example/sealed/internal/lab/report"
 	"tidewater.example/sealed/internal/lab/workload"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/ops/devnet"
 )
 
@@ -126,7 +126,7 @@ func (r *rig) within(d time.Duration) context.Context {
 func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
 	for ctx := r.within(patience); !done(); {
-		if !follow.Sleep(ctx, 2*time.Millisecond) {
+		if !retry.Sleep(ctx, 2*time.Millisecond) {
 			r.t.Fatalf("after %v, still waiting until %s", patience, what)
 		}
 	}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
@@ -61,7 +61,7 @@ func (n falseSnapshots) Handle(m peer.Method, h peer.Handler) {
 		case !n.lies && m == remote.SnapshotPiece && n.told.pieces.Load() == 0:
 			return nil, code.Unavailable.Errorf("ask another")
 		case !n.lies:
-			follow.Sleep(ctx, 400*time.Millisecond)
+			retry.Sleep(ctx, 400*time.Millisecond)
 		case m == remote.Snapshots:
 			reply = n.offers(ctx, reply)
 		default:

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"tidewater.example/sealed/internal/base/wake"
 )
 
 // A Network carries streams of bytes between hosts, in memory. As with TCP, a stream loses
@@ -23,13 +25,13 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[netip.AddrPort]*listener
 	cuts      []*func(from, to netip.Addr) bool
-	healed    chan struct{} // closed and replaced whenever a cut ends
+	healed    wake.Signal // raised whenever a cut ends
 	lastPort  uint16
 }
 
 // NewNetwork returns a network in which bytes take the given time from one host to another.
 func NewNetwork(latency func(from, to netip.Addr) time.Duration) *Network {
-	return &Network{latency: latency, listeners: make(map[netip.AddrPort]*listener), healed: make(chan struct{})}
+	return &Network{latency: latency, listeners: make(map[netip.AddrPort]*listener)}
 }
 
 // Cut holds back all that goes between the hosts for which blocks is true, until heal is called.
@@ -41,8 +43,7 @@ func (n *Network) Cut(blocks func(from, to netip.Addr) bool) (heal func()) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.cuts = slices.DeleteFunc(n.cuts, func(cut *func(from, to netip.Addr) bool) bool { return cut == &blocks })
-		close(n.healed)
-		n.healed = make(chan struct{})
+		n.healed.Raise()
 	}
 }
 
@@ -62,7 +63,7 @@ func (n *Network) blocked(from, to netip.Addr) <-chan struct{} {
 	defer n.mu.Unlock()
 	for _, blocks := range n.cuts {
 		if (*blocks)(from, to) {
-			return n.healed
+			return n.healed.Next()
 		}
 	}
 	return nil

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -38,7 +38,7 @@ func (b blindfold) Send(to peer.Addr, m peer.Method, message []byte) {
 
 func (b blindfold) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	if m == remote.Blocks && b.worn() && b.inPool(to) {
-		follow.Sleep(ctx, time.Second)
+		retry.Sleep(ctx, time.Second)
 		return wire.Marshal(&remote.BlocksReply{CaughtUp: true}), nil
 	}
 	reply, err := b.Network.Call(ctx, to, m, request)

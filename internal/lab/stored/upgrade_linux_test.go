@@ -23,10 +23,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/share/sharetest"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node"
@@ -157,7 +157,7 @@ func startUntilItVotes(t *testing.T, c *devnet.Cluster, p devnet.Process, fsys d
 	registry := prometheus.NewRegistry()
 	go func() {
 		defer cancel()
-		for follow.Sleep(ctx, 5*time.Millisecond) {
+		for retry.Sleep(ctx, 5*time.Millisecond) {
 			families, _ := registry.Gather() // a node that never votes fails by the deadline
 			for _, f := range families {
 				if f.GetName() == "sealed_node_voting" && f.Metric[0].Gauge.GetValue() == 1 {

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/net/remote"
@@ -31,7 +31,7 @@ import (
 func (c *cluster) keepDoing(pause time.Duration, act func(context.Context)) {
 	var doing sync.WaitGroup
 	doing.Go(func() {
-		for follow.Sleep(c.t.Context(), pause) {
+		for retry.Sleep(c.t.Context(), pause) {
 			act(c.t.Context())
 		}
 	})

@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/node"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -44,7 +44,7 @@ func takeInventory(c stock) *inventory {
 	var looking sync.WaitGroup
 	c.t.Cleanup(looking.Wait)
 	looking.Go(func() {
-		for follow.Sleep(c.t.Context(), 100*time.Millisecond) {
+		for retry.Sleep(c.t.Context(), 100*time.Millisecond) {
 			v.look()
 		}
 	})

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
@@ -80,7 +80,7 @@ func nowMs() uint64 { return uint64(time.Now().UnixMilli()) }
 // takeOver repeats the first rekey until the ledger has one at its count, and reports whether
 // that is the thief's. It may be the true node's offer, if a handover has opened meanwhile.
 func (i *impostor) takeOver(ctx context.Context, note *ratchet.Note, rekey []byte) bool {
-	for sent := (time.Time{}); follow.Sleep(ctx, pollEvery); {
+	for sent := (time.Time{}); retry.Sleep(ctx, pollEvery); {
 		s := i.thief.State()
 		if entry := s.Handover.KeyEntry(i.Key); entry.Position.Compare(note.Position) >= 0 {
 			return entry.Note == note.Hash(s.Ledger)
@@ -101,7 +101,7 @@ func (i *impostor) serve(ctx context.Context, file *ratchet.File, saved []byte) 
 		t.Log.Error("the thief cannot use its copy", "node", i.Name, "error", err)
 		return
 	}
-	for !participant.LockedOut() && follow.Sleep(ctx, pollEvery) {
+	for !participant.LockedOut() && retry.Sleep(ctx, pollEvery) {
 		s := t.State()
 		out := participant.Step(s.Handover, handover.Input{NowMs: nowMs(), CaughtUp: true, Ready: true})
 		t.keep(i.Process, i.source, secretsIn(out.Save))

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/lab/history"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -64,7 +64,7 @@ func Run(ctx context.Context, c Config) (*history.Theft, error) {
 
 func (t *thief) play(ctx context.Context) error {
 	for i, due := range t.Rounds {
-		follow.Sleep(ctx, time.Until(due))
+		retry.Sleep(ctx, time.Until(due))
 		if err := t.round(ctx); err != nil {
 			return fmt.Errorf("in the thief's round %d: %w", i+1, err)
 		}
@@ -240,7 +240,7 @@ func (t *thief) await(ctx context.Context, what string, done func(*ledger.State)
 		if ok, err := done(t.State()); ok || err != nil {
 			return err
 		}
-		if !follow.Sleep(ctx, pollEvery) {
+		if !retry.Sleep(ctx, pollEvery) {
 			break
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
@@ -49,7 +49,7 @@ func Keep(ctx context.Context, data, keyFile, founding, journal string, life tim
 	}
 	go func() {
 		defer close(v.unsynced)
-		for follow.Sleep(ctx, lookEvery) {
+		for retry.Sleep(ctx, lookEvery) {
 			if err := v.look(); err != nil {
 				fail(err)
 			}
@@ -136,7 +136,7 @@ func (t *tick) ranBy(now time.Time) time.Duration { return t.ran + min(now.Sub(t
 func (c *clock) start(ctx context.Context) {
 	c.last.Store(&tick{at: time.Now()})
 	go func() {
-		for follow.Sleep(ctx, lookEvery) {
+		for retry.Sleep(ctx, lookEvery) {
 			now := time.Now()
 			c.last.Store(&tick{now, c.last.Load().ranBy(now)})
 		}

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/monotonic"
+	"tidewater.example/sealed/internal/base/wake"
 )
 
 const (
@@ -54,12 +55,12 @@ type Congestion struct {
 	heard   meter         // of the bytes from all gateways
 	served  time.Time     // when an answer was last verified
 	took    time.Duration // by that answer
-	reset   chan struct{} // closed and replaced when the window is found to be far too large
+	reset   wake.Signal   // raised when the window is found to be far too large
 }
 
 // NewCongestion returns the window of a new stream.
 func NewCongestion(grantClaim []byte) *Congestion {
-	return &Congestion{GrantClaim: grantClaim, window: firstWindow, reset: make(chan struct{}), rotation: rotation{latest: make(map[*Gateway]entryTime)}}
+	return &Congestion{GrantClaim: grantClaim, window: firstWindow, rotation: rotation{latest: make(map[*Gateway]entryTime)}}
 }
 
 // A Transfer is the fetching of one page of blocks, or of some of one entry's trades.
@@ -203,8 +204,8 @@ func (t *Transfer) watch(ctx context.Context, m *Caller, reset <-chan struct{}) 
 		wait := CallTimeout + c.latency - idle%(CallTimeout+c.latency)
 		if stalled {
 			m.pool.hangUp()
-			close(c.reset)
-			c.window, c.latency, c.reset = firstWindow, 0, make(chan struct{})
+			c.reset.Raise()
+			c.window, c.latency = firstWindow, 0
 		}
 		c.mu.Unlock()
 		if m.Timeout > 0 && starved >= m.Timeout {
@@ -241,7 +242,7 @@ func (t *Transfer) acquire(ctx context.Context) (reset <-chan struct{}, admitted
 	defer c.mu.Unlock()
 	if t.position == 0 {
 		t.ahead = c.inFlight
-		return c.reset, true
+		return c.reset.Next(), true
 	}
 	t.admitted = make(chan struct{})
 	i, _ := slices.BinarySearchFunc(c.queue, t.position+1, func(other *Transfer, p uint64) int { return cmp.Compare(other.position, p) })
@@ -255,7 +256,7 @@ func (t *Transfer) acquire(ctx context.Context) (reset <-chan struct{}, admitted
 	c.mu.Lock()
 	waiting := len(c.queue)
 	c.queue = slices.DeleteFunc(c.queue, func(other *Transfer) bool { return other == t })
-	return c.reset, len(c.queue) == waiting
+	return c.reset.Next(), len(c.queue) == waiting
 }
 
 func (t *Transfer) release() {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/internal/base/wake"
 )
 
 // A Pool is the gateways that a process uses, and what it has seen of them. It is safe for concurrent use.
@@ -16,15 +18,15 @@ type Pool struct {
 	affinity affinity
 
 	listMu   sync.RWMutex
-	gateways []*Gateway    // replaced whole, and never changed in place
-	relisted chan struct{} // closed when gateways is replaced
+	gateways []*Gateway  // replaced whole, and never changed in place
+	relisted wake.Signal // raised when gateways is replaced
 }
 
 // NewPool returns a Pool that has no gateways yet. The patience is the time within which a healthy ledger serves a call.
 func NewPool(patience time.Duration) *Pool {
 	return &Pool{
 		Budget: Budget{patience: patience, jittered: Jittered}, escapes: Budget{patience: patience},
-		patience: patience, relisted: make(chan struct{}),
+		patience: patience,
 	}
 }
 
@@ -32,13 +34,14 @@ func NewPool(patience time.Duration) *Pool {
 func (l *Pool) listed() ([]*Gateway, <-chan struct{}) {
 	l.listMu.RLock()
 	defer l.listMu.RUnlock()
-	return l.gateways, l.relisted
+	return l.gateways, l.relisted.Next()
 }
 
 // InUse returns the gateways in use. The caller must not change the slice.
 func (l *Pool) InUse() []*Gateway {
-	all, _ := l.listed()
-	return all
+	l.listMu.RLock()
+	defer l.listMu.RUnlock()
+	return l.gateways
 }
 
 // Relist has the Pool use these gateways, unless there are none. It calls open for each that is new.
@@ -63,8 +66,8 @@ func (l *Pool) Relist(entries []Entry, open func(Entry) *Gateway) {
 	for _, g := range l.gateways {
 		l.Release(g) // it has been removed, or the Pool may now keep to another
 	}
-	close(l.relisted)
-	l.gateways, l.relisted = next, make(chan struct{})
+	l.gateways = next
+	l.relisted.Raise()
 }
 
 // Close closes the connections to the gateways in use.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/monotonic"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 
 // backoff returns the wait after a failure, which so many others have preceded.
 func (b *Budget) backoff(failures int, err error) time.Duration {
-	return b.jittered(max(min(firstBackoff<<min(failures, 10), maxBackoff), RetryAfter(err)))
+	return b.jittered(max(retry.Pause(firstBackoff, maxBackoff, failures), RetryAfter(err)))
 }
 
 // A median estimates how long calls of one duty usually take, at any gateway.

@@ -107,15 +107,3 @@ func Shuffled(nodes []remote.Node) []remote.Node {
 	random.Shared.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes
 }
-
-// Sleep waits, and reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-t.C:
-		return true
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -20,7 +21,7 @@ func search(s Search, delays ...time.Duration) (int32, time.Duration) {
 	Ask(context.Background(), s, func(ctx context.Context, from remote.Node) (bool, error) {
 		asked.Add(1)
 		delay, err := time.ParseDuration(from.Name)
-		return Sleep(ctx, delay), err
+		return retry.Sleep(ctx, delay), err
 	}, func(remote.Node, bool, error) (useful, enough bool) {
 		wanted--
 		return true, wanted == 0

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
@@ -22,7 +23,7 @@ type farNode struct {
 }
 
 func (n farNode) Call(ctx context.Context, _ peer.Addr, _ peer.Method, request []byte) ([]byte, error) {
-	if !follow.Sleep(ctx, 200*time.Millisecond) {
+	if !retry.Sleep(ctx, 200*time.Millisecond) {
 		return nil, ctx.Err()
 	}
 	return wire.Marshal(n.manifests[batch.ID(request)]), nil

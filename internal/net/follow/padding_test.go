@@ -11,6 +11,7 @@ import (
 	"time"
 	"weak"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -41,7 +42,7 @@ func (n *padders) Call(ctx context.Context, to peer.Addr, m peer.Method, request
 	if err := wire.Unmarshal(request, &r); err != nil {
 		return nil, err
 	}
-	follow.Sleep(ctx, 100*time.Millisecond)
+	retry.Sleep(ctx, 100*time.Millisecond)
 	var reply remote.BlocksReply
 	if int(r.Height) <= len(n.Blocks) {
 		reply.Blocks = n.pad(*n.Blocks[r.Height-1])

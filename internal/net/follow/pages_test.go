@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
@@ -35,7 +36,7 @@ func (n *distantNodes) Call(ctx context.Context, to peer.Addr, m peer.Method, re
 	case to.Key == faulty[1].Key:
 		delay, prove = 0, n.Forge
 	}
-	if !Sleep(ctx, delay) {
+	if !retry.Sleep(ctx, delay) {
 		return nil, code.Unavailable
 	}
 	n.mu.Lock()

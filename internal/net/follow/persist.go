@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -39,7 +40,7 @@ func Persist[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 		if wasBusy && waited > linkPatience {
 			tell()
 		}
-		if !again || waited > busyPatience || !Sleep(ctx, max(retryPause, min(pause, linkPatience), waited/8)) {
+		if !again || waited > busyPatience || !retry.Sleep(ctx, max(retryPause, min(pause, linkPatience), waited/8)) {
 			return result, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -46,9 +47,8 @@ type Follower struct {
 // from the highest block that any node proves, and keeps asking. Seeds are as for FindTip.
 func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledger.Verifier, log *slog.Logger, f Follower, seeds ...string) {
 	t := &tail{network: network, genesis: g, seeds: seeds, verifier: v, log: log, Follower: f, failed: make(map[peer.Addr]bool)}
-	pause := retryPause
 	for !t.locate(ctx) {
-		if !Sleep(ctx, 2*retryPause) {
+		if !retry.Sleep(ctx, 2*retryPause) {
 			return
 		}
 	}
@@ -57,7 +57,7 @@ func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledg
 		polls.Go(func() { t.poll(ctx) })
 	}
 	polls.Go(func() {
-		for ; Sleep(ctx, pause); pause = min(2*pause, locateEvery) {
+		for looks := 0; retry.Sleep(ctx, retry.Pause(retryPause, locateEvery, looks)); looks++ {
 			if t.inDoubt() {
 				t.locate(ctx)
 			}
@@ -65,7 +65,7 @@ func Tail(ctx context.Context, network peer.Network, g *genesis.Genesis, v *ledg
 	})
 	// A liar that is quick for a while can gather all the polls, and then keep them
 	// with a trickle of old blocks. So a dealer drawn afresh is asked as well.
-	for Sleep(ctx, scoutEvery) {
+	for retry.Sleep(ctx, scoutEvery) {
 		polls.Go(func() { t.scout(ctx) })
 	}
 	polls.Wait()
@@ -155,7 +155,7 @@ func (t *tail) poll(ctx context.Context) {
 				failures = 0
 			}
 			if got == junk || failures > 3 {
-				Sleep(ctx, retryPause/4)
+				retry.Sleep(ctx, retryPause/4)
 			}
 			if got == nothing || got == junk || t.verifier.Latest() != sitting {
 				break

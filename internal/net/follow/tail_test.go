@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -50,9 +51,9 @@ func (n *trap) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		return nil, err
 	}
 	if to.Key != n.State.Committee.Seats[0].Key {
-		follow.Sleep(ctx, 20*time.Millisecond)
+		retry.Sleep(ctx, 20*time.Millisecond)
 	} else if n.enter(&r) {
-		follow.Sleep(ctx, 1500*time.Millisecond)
+		retry.Sleep(ctx, 1500*time.Millisecond)
 		return n.drip(r.Height), nil
 	} else {
 		defer n.leave(&r)
@@ -63,7 +64,7 @@ func (n *trap) Call(ctx context.Context, to peer.Addr, m peer.Method, request []
 		if to.Key == n.State.Committee.Seats[0].Key {
 			pause = time.Millisecond
 		}
-		if !follow.Sleep(ctx, pause) {
+		if !retry.Sleep(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}
@@ -141,7 +142,7 @@ type farCommittee struct {
 
 func (n farCommittee) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	if m != remote.Tip {
-		if !follow.Sleep(ctx, n.roundTrip) {
+		if !retry.Sleep(ctx, n.roundTrip) {
 			return nil, ctx.Err()
 		}
 		to.Key = sign.PublicKey{} // which is not the liar's

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
@@ -212,7 +213,7 @@ func (p *tipPoll) call(ctx context.Context, from remote.Node, request remote.Tip
 		}
 		waited := time.Since(first)
 		seating := reply.Tip != nil && reply.Tip.Header.Epoch+1 == request.Epoch && waited < seatingPatience
-		if !seating || !Sleep(ctx, max(seatingPause, waited/2)) {
+		if !seating || !retry.Sleep(ctx, max(seatingPause, waited/2)) {
 			return reply, nil
 		}
 	}

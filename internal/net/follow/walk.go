@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -88,7 +89,7 @@ func walk(ctx context.Context, from remote.Node, g *genesis.Genesis, height uint
 			chain, moved = chain.After(b), time.Now()
 		}
 		if len(reply.Blocks) == 0 && (!known || chain.Tip.Height < end) {
-			if time.Since(moved) > silencePatience || !Sleep(ctx, retryPause) {
+			if time.Since(moved) > silencePatience || !retry.Sleep(ctx, retryPause) {
 				return code.Unavailable.Errorf("the node serves nothing after block %d, and is catching up or hides the rest; ask again later, or ask another", chain.Tip.Height)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
@@ -61,7 +62,7 @@ func (n slowArchive) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 	if n.asked[string(request)].IsZero() {
 		n.asked[string(request)] = time.Now()
 	}
-	if !follow.Sleep(ctx, 4*time.Second) {
+	if !retry.Sleep(ctx, 4*time.Second) {
 		return nil, ctx.Err()
 	}
 	if time.Since(n.asked[string(request)]) < 2*time.Minute {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/pin"
@@ -223,7 +224,7 @@ func (r *route) finish(id uint32, reply []byte, err error) {
 
 // maintain keeps a route's link up for as long as the route is wanted.
 func (l *Links) maintain(r *route) {
-	backoff := minBackoff
+	failures := 0
 	for {
 		k, began := r.link, time.Now()
 		k.meant = r.id
@@ -254,14 +255,15 @@ func (l *Links) maintain(r *route) {
 		r.mu.Unlock()
 
 		if lasted {
-			backoff = minBackoff
+			failures = 0
 		} else {
+			backoff := retry.Pause(minBackoff, maxBackoff, failures)
 			select {
 			case <-time.After(backoff - random.Duration(backoff/4)):
 			case <-r.hint:
 			case <-l.ctx.Done():
 			}
-			backoff = min(2*backoff, maxBackoff)
+			failures++
 		}
 		if l.retire(r) {
 			return

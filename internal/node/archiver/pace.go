@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/pacer"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/storage/volume"
 )
 
@@ -43,7 +43,7 @@ func (a *Archiver) newLoop(ctx context.Context) *loop {
 func (l *loop) pace() error {
 	if worked := min(time.Since(l.woke), maxStint); worked >= stint {
 		if !l.hurried {
-			follow.Sleep(l.ctx, worked*restFactor)
+			retry.Sleep(l.ctx, worked*restFactor)
 		}
 		l.pacer.Yield(l.ctx, worked)
 		l.wake()
@@ -56,7 +56,7 @@ func (l *loop) wake() { l.woke = time.Now() }
 
 // sleep reports whether the loop is to go on after a pause.
 func (l *loop) sleep(d time.Duration) bool {
-	follow.Sleep(l.ctx, d)
+	retry.Sleep(l.ctx, d)
 	l.wake()
 	return l.ctx.Err() == nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
 	"tidewater.example/sealed/internal/storage/volume"
@@ -187,7 +188,7 @@ func (k *look) wasPut(now time.Time, c archive.Copy, err error) {
 		f.remake.failures, f.remake.failed = f.remake.failures+1, now
 		return
 	}
-	f.own, f.nextPut = c.Version, now.Add(k.options.Wait*time.Duration(min(1<<min(f.puts, 8), maxPutPause)))
+	f.own, f.nextPut = c.Version, now.Add(retry.Pause(k.options.Wait, maxPutPause*k.options.Wait, f.puts))
 	f.copies[c.Version] = &trackedCopy{seen: now}
 	f.puts, f.remake.made = f.puts+1, nil
 }

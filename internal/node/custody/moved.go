@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/keyring"
 	"tidewater.example/sealed/internal/storage/plain"
@@ -36,7 +36,7 @@ func (k *Keeper) tendFolders(ctx context.Context, host Host) {
 	var failing bool
 	var soon atomic.Bool
 	formerKeys, formerData := make(formerFolders), make(formerFolders)
-	for ok := true; ok; ok = follow.Sleep(ctx, mendEvery/2) {
+	for ok := true; ok; ok = retry.Sleep(ctx, mendEvery/2) {
 		hurried := soon.Swap(false)
 		if !hurried && host.Sitting() == sitting && time.Since(tended) < tendEvery {
 			continue

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wipe"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/group"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -84,7 +84,7 @@ func (s *Sentry) Run(ctx context.Context) {
 	defer func() { asking.end() }()
 	var caughtUp bool
 	var level time.Time // when the node was last near the tip
-	for pause := firstLook; follow.Sleep(ctx, pause); {
+	for pause := firstLook; retry.Sleep(ctx, pause); {
 		var dealers []committee.Node
 		far := time.Since(level) >= longLag
 		w := s.ward.Load()
@@ -116,7 +116,7 @@ func (s *Sentry) Run(ctx context.Context) {
 // Linger is for a node that has failed to start, and may do so for good. If it holds secrets, Run gets time for one look.
 func (s *Sentry) Linger(ctx context.Context) {
 	if _, ok := s.oldest(); ok {
-		follow.Sleep(ctx, lastLook)
+		retry.Sleep(ctx, lastLook)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/follow"
@@ -102,15 +103,16 @@ func (p *Depositor) holding(epoch uint64) *deposit.Deposit {
 // deposit is whole it only looks at its file, at each handover.
 func (p *Depositor) Run(ctx context.Context) error {
 	var due <-chan time.Time // the next attempt
-	pause := firstPause
+	tries := 0
 	for {
 		lacking, err := p.tend()
 		if err != nil {
 			return err
 		}
 		if len(lacking) == 0 {
-			due, pause = nil, firstPause
+			due, tries = nil, 0
 		} else if due == nil {
+			pause := retry.Pause(firstPause, longestPause, tries)
 			due = time.After(pause + random.Duration(pause))
 		}
 		select {
@@ -118,10 +120,10 @@ func (p *Depositor) Run(ctx context.Context) error {
 			return nil
 		case <-p.wake:
 			if deposit.MadeBy(p.State().Committee) {
-				due, pause = nil, firstPause
+				due, tries = nil, 0
 			}
 		case <-due:
-			due, pause = nil, min(2*pause, longestPause)
+			due, tries = nil, tries+1
 			p.gather(ctx, lacking)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
@@ -102,7 +103,7 @@ func (c *Config) find(ctx context.Context, verifier *ledger.Verifier) (*remote.O
 				return offer, dealers
 			}
 		}
-		if !follow.Sleep(ctx, time.Second) {
+		if !retry.Sleep(ctx, time.Second) {
 			return nil, nil
 		}
 		if time.Since(began) > patience {
@@ -127,7 +128,7 @@ func (c *Config) reachFounders(ctx context.Context) bool {
 		if up >= founders.Size().Threshold() {
 			return true
 		}
-		if !follow.Sleep(ctx, linkWait/50) {
+		if !retry.Sleep(ctx, linkWait/50) {
 			return false
 		}
 	}
@@ -139,7 +140,7 @@ func (c *Config) findTip(ctx context.Context, verifier *ledger.Verifier) (*follo
 	defer cancel()
 	go func() {
 		defer cancel()
-		for epoch := verifier.Latest().Epoch; follow.Sleep(ctx, askTimeout) && verifier.Latest().Epoch > epoch; {
+		for epoch := verifier.Latest().Epoch; retry.Sleep(ctx, askTimeout) && verifier.Latest().Epoch > epoch; {
 			epoch = verifier.Latest().Epoch
 		}
 	}()

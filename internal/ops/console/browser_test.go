@@ -26,7 +26,7 @@ import (
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/protocol/handover"
@@ -205,7 +205,7 @@ func TestBrowserFollowsACluster(t *testing.T) {
 	p.shows("seat", "Out, by operator: utility-0 (1), utility-1 (1), utility-3 (1).")
 	p.shows("ailing", " utility-1dealer, seat 1no answer")
 	for !slices.ContainsFunc(c.watch.picture().Seconds, func(s second) bool { return s.Unix > lost.Unix() && s.Shed > 0 }) {
-		if !follow.Sleep(trying, 100*time.Millisecond) {
+		if !retry.Sleep(trying, 100*time.Millisecond) {
 			t.Fatal("the member's failures show nowhere")
 		}
 	}

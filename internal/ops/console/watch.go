@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
-	"tidewater.example/sealed/internal/net/follow"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -95,7 +95,7 @@ func (w *watch) survey(ctx context.Context) (changed bool) {
 		if err == nil {
 			w.fillCommittees(ctx)
 		}
-		follow.Sleep(ctx, pause)
+		retry.Sleep(ctx, pause)
 	}
 	return changed
 }
@@ -133,9 +133,9 @@ func (w *watch) askNode(ctx context.Context, node committee.Node, dealer bool) {
 		w.with(func(s *sight) { s.hearNode(node.Key, account{reply, due}) })
 		if dealer {
 			// In step, so that dealers are asked about the same block.
-			follow.Sleep(ctx, time.Until(time.Now().Truncate(pause).Add(pause)))
+			retry.Sleep(ctx, time.Until(time.Now().Truncate(pause).Add(pause)))
 		} else {
-			follow.Sleep(ctx, pause/2+rand.N(pause))
+			retry.Sleep(ctx, pause/2+rand.N(pause))
 		}
 	}
 }
@@ -149,7 +149,7 @@ func (w *watch) askGateway(ctx context.Context, g genesis.Gateway) {
 			return
 		}
 		w.with(func(s *sight) { s.hearGateway(g.Key, reply, time.Now()) })
-		follow.Sleep(ctx, gatewayPause)
+		retry.Sleep(ctx, gatewayPause)
 	}
 }
 

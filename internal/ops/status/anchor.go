@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/remote"
@@ -166,7 +167,7 @@ func (o *Observer) WithTimeout(parent context.Context, d time.Duration) (context
 	ctx, cancel := context.WithCancel(parent)
 	go func() {
 		defer cancel()
-		for pinned := o.verifier.Pin().Epoch; follow.Sleep(ctx, d); pinned = o.verifier.Pin().Epoch {
+		for pinned := o.verifier.Pin().Epoch; retry.Sleep(ctx, d); pinned = o.verifier.Pin().Epoch {
 			if surveyed := o.registry.Load() != nil; surveyed || o.verifier.Pin().Epoch == pinned {
 				return
 			}

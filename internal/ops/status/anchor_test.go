@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/net/remote/remotetest"
@@ -29,7 +29,7 @@ func (n forkedNetwork) Up(peer.Addr) bool { return true }
 
 func (n forkedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
 	lies := to.Key == n.chain.Genesis.Founders().Seats[0].Key
-	if !lies && !follow.Sleep(ctx, 700*time.Millisecond) {
+	if !lies && !retry.Sleep(ctx, 700*time.Millisecond) {
 		return nil, code.Unavailable
 	}
 	proven := func(epoch uint64) *ledger.ProvenCommittee {

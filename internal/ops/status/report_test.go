@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/ledger"
@@ -70,7 +70,7 @@ func (n *crowdedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	n.asked.Add(1)
 	defer n.asked.Add(-1)
 	for left := int64(3000); left > 0; left -= n.kbits * 100 / 8 / n.asked.Load() {
-		if !follow.Sleep(ctx, 100*time.Millisecond) {
+		if !retry.Sleep(ctx, 100*time.Millisecond) {
 			return nil, code.Unavailable
 		}
 	}

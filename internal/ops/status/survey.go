@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -143,7 +144,7 @@ func (o *Observer) SettledSurvey(ctx context.Context) (*Survey, error) {
 			began = time.Now()
 			continue
 		}
-		if err != nil || s.Recent || time.Since(began) > handoverPause || !follow.Sleep(ctx, retryPause) {
+		if err != nil || s.Recent || time.Since(began) > handoverPause || !retry.Sleep(ctx, retryPause) {
 			return s, err
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/base/wire"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/net/remote/remotetest"
@@ -135,7 +135,7 @@ func (n robbedNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, re
 	if to.Key == n.chain.Genesis.Founders().Seats[0].Key && m == remote.Tip {
 		return wire.Marshal(&remote.TipReply{Later: n.forged}), nil
 	}
-	follow.Sleep(ctx, 30*time.Millisecond)
+	retry.Sleep(ctx, 30*time.Millisecond)
 	node := remotetest.Dealer{Ledger: n.chain.State.Ledger, Blocks: n.chain.Blocks}
 	switch m {
 	case remote.Tip:
@@ -180,7 +180,7 @@ func (n *distantNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, 
 	if _, linked := n.linked.LoadOrStore(to, true); !linked {
 		wait *= 4
 	}
-	if !follow.Sleep(ctx, wait) {
+	if !retry.Sleep(ctx, wait) {
 		return nil, code.Unavailable
 	}
 	if m == remote.Anchor || m == remote.Steps {
@@ -224,7 +224,7 @@ func (n *narrowNetwork) Call(ctx context.Context, to peer.Addr, m peer.Method, r
 		n.copies.Add(1)
 		defer n.copies.Add(-1)
 		for left := int64(60_000); left > 0; left -= n.bytesPerSecond / 100 / n.copies.Load() {
-			if !follow.Sleep(ctx, 10*time.Millisecond) {
+			if !retry.Sleep(ctx, 10*time.Millisecond) {
 				return nil, code.Unavailable
 			}
 		}

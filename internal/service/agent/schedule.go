@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 // A new request gets one attempt at once. If that fails, it joins the backlog, which leaves at a fixed mean rate, however
@@ -105,7 +106,7 @@ func (q *queue) drain() {
 		}
 		gap := q.sender.drainGap()
 		if failures > 0 {
-			gap = max(gap<<min(failures, maxDoublings), time.Second)
+			gap = max(retry.Pause(gap, gap<<maxDoublings, failures), time.Second)
 		}
 		select {
 		case <-time.After(random.Duration(2*gap + 1)):

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/office"
 )
 
@@ -36,7 +37,7 @@ type watch struct {
 	*office.Watch
 	feed    *feed
 	err     error         // that has ended it
-	changed chan struct{} // closed and replaced when the feed or err has changed
+	changed wake.Signal   // raised when the feed or err has changed
 	room    chan struct{} // signalled when the feed is no longer full
 	callers int
 	stop    func()
@@ -114,7 +115,7 @@ func (s *watches) look(w *watch, in *inboxInput) look {
 		return look{passedBy: true}
 	}
 	latest := &w.feed.latest
-	l := look{current: latest.Current && w.err == nil, outage: latest.Outage, ended: w.err, changed: w.changed}
+	l := look{current: latest.Current && w.err == nil, outage: latest.Outage, ended: w.err, changed: w.changed.Next()}
 	l.page, l.news = w.feed.page(in.After, in.Limit, in.Lapse)
 	if in.After >= latest.Cursor.Position && latest.Cursor.Epoch() > 0 {
 		s.passed = latest.Cursor
@@ -190,7 +191,7 @@ func (s *watches) start(o *office.Client, in *inboxInput) *watch {
 	}
 	from.Position = in.After
 	ctx, stop := context.WithCancel(s.ctx)
-	w := &watch{Watch: o.Watch(from), feed: newFeed(from), changed: make(chan struct{}), room: make(chan struct{}, 1), stop: stop}
+	w := &watch{Watch: o.Watch(from), feed: newFeed(from), room: make(chan struct{}, 1), stop: stop}
 	w.ReadExpired = in.ReadExpired
 	w.idle = time.AfterFunc(watchLingers, func() {
 		s.mu.Lock()
@@ -211,8 +212,7 @@ func (s *watches) fill(ctx context.Context, w *watch) {
 		if err == nil {
 			w.feed.take(news)
 		}
-		close(w.changed)
-		w.changed = make(chan struct{})
+		w.changed.Raise()
 		s.mu.Unlock()
 		for s.isFull(w) && err == nil {
 			select {

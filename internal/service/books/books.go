@@ -27,6 +27,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/recent"
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/crypto/digest"
 )
 
@@ -116,7 +117,7 @@ type Books struct {
 
 	mu       sync.Mutex
 	position uint64
-	advanced chan struct{} // closed, and replaced, when position rises
+	advanced wake.Signal // raised when position rises
 }
 
 // scanners is how many queries one statement runs at once.
@@ -124,7 +125,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
-	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1), advanced: make(chan struct{})}
+	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1)}
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
@@ -228,14 +229,14 @@ func (b *Books) Position() uint64 {
 func (b *Books) watch() (position uint64, advanced <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.position, b.advanced
+	return b.position, b.advanced.Next()
 }
 
 func (b *Books) advance(position uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	close(b.advanced)
-	b.position, b.advanced = position, make(chan struct{})
+	b.position = position
+	b.advanced.Raise()
 }
 
 // Await returns once the books hold every trade up to a position, and no row is unchecked.

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/protocol/push"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
@@ -43,7 +44,7 @@ type feed struct {
 	mu      sync.Mutex
 	kept    []*watchers.News // consecutive
 	weight  int
-	arrived chan struct{} // closed, and replaced, at each news
+	arrived wake.Signal // raised at each news
 }
 
 // A feedState is what the next news goes on from.
@@ -173,8 +174,7 @@ func (f *feed) publish(news *watchers.News) {
 		f.weight -= len(f.kept[0].Entries)
 		f.kept[0], f.kept = nil, f.kept[1:]
 	}
-	close(f.arrived)
-	f.arrived = make(chan struct{})
+	f.arrived.Raise()
 }
 
 // Next implements watchers.Source.
@@ -196,11 +196,11 @@ func (f *feed) keptAfter(number uint64) (_ *watchers.News, arrived <-chan struct
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.kept) == 0 {
-		return nil, f.arrived
+		return nil, f.arrived.Next()
 	}
 	switch first, latest := f.kept[0], f.kept[len(f.kept)-1]; {
 	case number >= latest.Number:
-		return nil, f.arrived
+		return nil, f.arrived.Next()
 	case number == 0 || number+1 < first.Number:
 		return latest, nil
 	default:

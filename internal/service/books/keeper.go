@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/service/books/proofs"
 	"tidewater.example/sealed/internal/storage/disk"
 )
@@ -95,7 +96,7 @@ func (k *keeper) run(ctx context.Context) error {
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	pruning.Go(func() {
-		for started := false; ctx.Err() == nil; sleep(ctx, pruneEvery) {
+		for started := false; ctx.Err() == nil; retry.Sleep(ctx, pruneEvery) {
 			err := k.prune(ctx, !started)
 			if err != nil && ctx.Err() == nil {
 				k.log.Warn("failed to prune the files of proofs", "error", err)
@@ -112,7 +113,7 @@ func (k *keeper) run(ctx context.Context) error {
 			}
 		} else if err := k.mend(ctx, segment); err != nil && ctx.Err() == nil {
 			k.log.Warn("failed to read proofs from the ledger again", "error", err)
-			sleep(ctx, mendPause)
+			retry.Sleep(ctx, mendPause)
 		}
 	}
 	return ctx.Err()

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
@@ -64,7 +65,7 @@ func (s *server) countLacking(ctx context.Context) error {
 		if spans, err := s.books.lostSpans(ctx); err == nil { // the probe of the database reports a failure
 			s.metrics.lacking.Set(float64(positionsIn(spans)))
 		}
-		if !sleep(ctx, retryEvery) {
+		if !retry.Sleep(ctx, retryEvery) {
 			return ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -152,7 +153,7 @@ func (s *server) retryLost(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			s.log.Warn("failed to post the trades that were written off", "error", err)
 		}
-		if !sleep(ctx, retryGap) {
+		if !retry.Sleep(ctx, retryGap) {
 			return ctx.Err()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/office"
 )
 
@@ -44,7 +45,7 @@ func (b *Books) keepUp(ctx context.Context, log *slog.Logger) error {
 		if ctx.Err() == nil && !errors.Is(err, errUnsteady) && !errors.Is(err, errStretchChanged) { // Books.Watch ends the office if the database has failed
 			log.Warn("failed to bring the totals and the members' lists up to date, and will try again", "error", err)
 		}
-		sleep(ctx, rollPause)
+		retry.Sleep(ctx, rollPause)
 	}
 	return ctx.Err()
 }

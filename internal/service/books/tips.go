@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -89,19 +90,9 @@ func signal(c chan struct{}) {
 func (t *tips) run(ctx context.Context) error {
 	for {
 		t.fresh.get(ctx)
-		if !sleep(ctx, tipEvery) {
+		if !retry.Sleep(ctx, tipEvery) {
 			return ctx.Err()
 		}
-	}
-}
-
-// sleep reports whether the context has outlasted a wait.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -130,7 +121,7 @@ func (t *tips) date(ctx context.Context) error {
 		if t.time().Before(wanted) {
 			t.member.EndAfter(ctx, wanted)
 			t.fresh.get(ctx)
-			sleep(ctx, datingGap)
+			retry.Sleep(ctx, datingGap)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/crypto/sign"
-	"tidewater.example/sealed/internal/net/follow"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 )
@@ -68,7 +68,7 @@ func (p *process) watchListing(ctx context.Context, l *listing) {
 	unlisted := promauto.With(p.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "sealed_node_unlisted", Help: "Whether the ledger lists no address at which this node answers.",
 	})
-	for failing := false; follow.Sleep(ctx, listingCheckEvery); {
+	for failing := false; retry.Sleep(ctx, listingCheckEvery); {
 		checking, cancel := context.WithTimeout(ctx, listingCheckEvery)
 		err := l.check(checking)
 		cancel()

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -46,12 +47,12 @@ type Reader struct {
 
 	ledger     digest.Hash
 	founders   *committee.Committee
-	files      *lru[fileKey, openFile] // the copy that served last
-	pages      *lru[digest.Hash, volume.Page]
-	committees *lru[uint64, *committee.Committee]
+	files      *recent.LRU[fileKey, openFile] // the copy that served last
+	pages      *recent.LRU[digest.Hash, volume.Page]
+	committees *recent.LRU[uint64, *committee.Committee]
 	// places has the version at which the next search among a file's copies begins. A bad
 	// sibling can put more junk than one read has the time to try, and nobody may delete it.
-	places *lru[File, string]
+	places *recent.LRU[File, string]
 
 	mu     sync.Mutex
 	doubts map[File]bool
@@ -79,8 +80,8 @@ type openFile struct {
 func NewReader(g *genesis.Genesis, catalogue *volume.Catalogue, archives ...archive.Archive) *Reader {
 	r := &Reader{
 		Catalogue: catalogue, ledger: g.ID(), founders: g.Founders(), doubts: make(map[File]bool),
-		files: newLRU[fileKey, openFile](tableCacheBytes), pages: newLRU[digest.Hash, volume.Page](pageCacheBytes),
-		committees: newLRU[uint64, *committee.Committee](keptCommittees), places: newLRU[File, string](keptPlaces),
+		files: recent.NewLRU[fileKey, openFile](tableCacheBytes), pages: recent.NewLRU[digest.Hash, volume.Page](pageCacheBytes),
+		committees: recent.NewLRU[uint64, *committee.Committee](keptCommittees), places: recent.NewLRU[File, string](keptPlaces),
 	}
 	for _, a := range archives {
 		r.Sites = append(r.Sites, &Site{Archive: a, ledger: r.ledger})
@@ -130,7 +131,7 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 	if v == nil || len(r.Sites) == 0 {
 		return errors.New("the catalogue has no such volume, or no archive is set")
 	}
-	last, _ := r.files.get(fileKey{v.Number, k})
+	last, _ := r.files.Get(fileKey{v.Number, k})
 	rank := func(s *Site) int {
 		switch {
 		case !s.Up():
@@ -159,7 +160,7 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 		if err != nil && attempt.Err() == nil {
 			err = r.trySite(attempt, site, v, k, use)
 		} else if err != nil && last.site == site && !last.sole && errors.Is(attempt.Err(), context.DeadlineExceeded) {
-			r.files.remove(fileKey{v.Number, k}) // it may hang for good, and hide a copy that does not
+			r.files.Remove(fileKey{v.Number, k}) // it may hang for good, and hide a copy that does not
 		}
 		cancel()
 		if err == nil {
@@ -172,7 +173,7 @@ func (r *Reader) withFile(ctx context.Context, v *volume.Record, k volume.Kind, 
 
 func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k volume.Kind, use func(context.Context, *volume.File) error) error {
 	key := fileKey{v.Number, k}
-	r.files.remove(key)
+	r.files.Remove(key)
 	file, failure := File{site, v.Number, k}, errNoCopy
 	if c, known := site.Pinned(v, k); known {
 		attempt, cancel := context.WithTimeout(ctx, siteTimeout) // it may hang, and must not hide a copy that does not
@@ -180,7 +181,7 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 		f, err := site.Open(attempt, v, k, c)
 		if err == nil {
 			if err = use(attempt, f); err == nil || ctx.Err() != nil {
-				r.files.put(key, openFile{f, site, false}, (8+f.Pages())*bytesPerPageRef)
+				r.files.Put(key, openFile{f, site, false}, (8+f.Pages())*bytesPerPageRef)
 			}
 		}
 		if err == nil || ctx.Err() != nil {
@@ -191,14 +192,14 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 	if err != nil {
 		return err
 	}
-	place, _ := r.places.get(file)
+	place, _ := r.places.Get(file)
 	first := max(0, slices.IndexFunc(copies, func(c archive.Copy) bool { return c.Version == place }))
 	copies = slices.Concat(copies[first:], copies[:first])
 	for i, c := range copies {
 		f, err := site.Open(ctx, v, k, c)
 		if err == nil {
 			if err = use(ctx, f); err == nil || ctx.Err() != nil {
-				r.files.put(key, openFile{f, site, len(copies) == 1}, (8+f.Pages())*bytesPerPageRef)
+				r.files.Put(key, openFile{f, site, len(copies) == 1}, (8+f.Pages())*bytesPerPageRef)
 			}
 		}
 		if err == nil {
@@ -206,7 +207,7 @@ func (r *Reader) trySite(ctx context.Context, site *Site, v *volume.Record, k vo
 		}
 		// A copy that used up a whole read is passed over too, but not one that had only the rest of the time.
 		if len(copies) > 1 && (ctx.Err() == nil || i == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded)) {
-			r.places.put(file, copies[(i+1)%len(copies)].Version, 1)
+			r.places.Put(file, copies[(i+1)%len(copies)].Version, 1)
 		}
 		if ctx.Err() != nil {
 			return err
@@ -231,14 +232,14 @@ func (r *Reader) withPage(ctx context.Context, v *volume.Record, k volume.Kind, 
 		if at < 0 {
 			return use(nil)
 		}
-		page, ok := r.pages.get(f.Hash(at))
+		page, ok := r.pages.Get(f.Hash(at))
 		if !ok {
 			pages, err := f.Read(ctx, at, 0)
 			if err != nil {
 				return err
 			}
 			page = pages[0]
-			r.pages.put(f.Hash(at), page, len(page))
+			r.pages.Put(f.Hash(at), page, len(page))
 		}
 		return use(page)
 	})
@@ -291,7 +292,7 @@ func (r *Reader) Committee(ctx context.Context, epoch uint64) (*committee.Commit
 	if epoch == 0 {
 		return r.founders, nil
 	}
-	if c, ok := r.committees.get(epoch); ok {
+	if c, ok := r.committees.Get(epoch); ok {
 		return c, nil
 	}
 	// The block that closed the epoch before is in the last volume that begins no later than that epoch.
@@ -308,7 +309,7 @@ func (r *Reader) Committee(ctx context.Context, epoch uint64) (*committee.Commit
 		return nil, err
 	}
 	c := wire.Clone(b.Body.Next)
-	r.committees.put(epoch, c, 1)
+	r.committees.Put(epoch, c, 1)
 	return c, nil
 }
 

@@ -3,6 +3,8 @@ package scrub
 import (
 	"context"
 	"time"
+
+	"tidewater.example/sealed/internal/base/retry"
 )
 
 const (
@@ -29,15 +31,7 @@ func (p *pacer) pace(ctx context.Context, bytes int) error {
 	if rest < shortestRest {
 		return ctx.Err()
 	}
-	err := sleep(ctx, rest)
+	retry.Sleep(ctx, rest)
 	p.woke, p.bytes = time.Now(), 0
-	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 	return ctx.Err()
 }

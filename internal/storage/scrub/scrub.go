@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/storage/disk"
 )
@@ -136,7 +137,7 @@ func New(c Config) *Scrub {
 // Run scrubs until ctx ends.
 func (s *Scrub) Run(ctx context.Context) {
 	for {
-		if !s.place.running && !s.place.misdated() && sleep(ctx, time.Until(s.due())) != nil {
+		if !s.place.running && !s.place.misdated() && !retry.Sleep(ctx, time.Until(s.due())) {
 			return
 		}
 		err := s.pass(ctx)
@@ -144,7 +145,7 @@ func (s *Scrub) Run(ctx context.Context) {
 		s.checker = nil // with its buffers
 		if err != nil && ctx.Err() == nil {
 			s.config.Log.Warn("the scrub is held up, and will try again", "error", err)
-			sleep(ctx, retryPause)
+			retry.Sleep(ctx, retryPause)
 		}
 		if ctx.Err() != nil {
 			return

@@ -16,7 +16,7 @@ func putUncached(t *testing.T, s *Store, id batch.ID, count int) (*batch.Manifes
 	m := r.manifest(64, count, 0, func() uint32 { return 1 })
 	col := batch.Column{Seat: 5, Pieces: r.bytes(m.ColumnSize())}
 	must(t, errors.Join(s.PutManifest(id, m), s.PutColumns(id, []batch.Column{col}), s.Sync()))
-	s.cache.resize(0)
+	s.cache.Resize(0)
 	return m, &col
 }
 

@@ -17,8 +17,8 @@ func putFullBatches(t testing.TB, s *Store, count int) (ms []*batch.Manifest, co
 		cols = append(cols, columnList{{Pieces: r.bytes(ms[i].ColumnSize())}})
 		must(t, errors.Join(s.PutManifest(batchNumber(i), ms[i]), s.PutColumns(batchNumber(i), cols[i])))
 	}
-	s.cache.resize(0)
-	s.cache.resize(1 << 20)
+	s.cache.Resize(0)
+	s.cache.Resize(1 << 20)
 	return ms, cols
 }
 
@@ -42,8 +42,8 @@ func TestLoansAreWholeAndLeaveTheCacheAlone(t *testing.T) {
 		}
 		loan.Return()
 	}
-	if len(s.cache.byPlace) > 0 {
-		t.Errorf("%d lent records are in the cache", len(s.cache.byPlace))
+	if s.cache.Len() > 0 {
+		t.Errorf("%d lent records are in the cache", s.cache.Len())
 	}
 }
 

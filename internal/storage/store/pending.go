@@ -296,7 +296,7 @@ func (s *Store) promote(k pendingKey) error {
 		}
 		s.pending.credit.earn(r.gateway, r.size)
 	}
-	s.cache.remove(r.place | pendingBit)
+	s.cache.Remove(r.place | pendingBit)
 	s.pending.set(k, nil)
 	return nil
 }
@@ -478,6 +478,6 @@ func (s *Store) move(k pendingKey) error {
 		s.notePendingRead(k, r.place, err)
 		return nil
 	}
-	s.cache.remove(r.place | pendingBit)
+	s.cache.Remove(r.place | pendingBit)
 	return s.writePending(k.table, r.epoch, r.gateway, record.payload)
 }

@@ -90,7 +90,7 @@ type Store struct {
 	pending *pending
 	index   *index
 	ids     *ids
-	cache   *cache
+	cache   cache
 	guides  *guides
 	listed  *listed
 	fault   *fault

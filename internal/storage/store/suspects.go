@@ -56,7 +56,7 @@ func (s *Store) setSuspect(key []byte, suspect bool) error {
 func (s *Store) suspect(key []byte, place segment.Place, cause error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cache.remove(place)
+	s.cache.Remove(place)
 	if value, err := s.entry(key); err != nil || placeIn(value) != place {
 		return cause
 	}

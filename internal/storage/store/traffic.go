@@ -32,6 +32,6 @@ func (t *traffic) heavy() bool { return keptBlocks*t.trades > leastKept }
 func (s *Store) followTraffic(trades int) {
 	s.traffic.block(trades)
 	least := s.limits.cacheBytes
-	s.cache.resize(min(max(least, cachedBlocks*s.traffic.bytes), maxCacheGrowth*least))
+	s.cache.Resize(min(max(least, cachedBlocks*s.traffic.bytes), maxCacheGrowth*least))
 	s.ids.extraKept.Store(int64(min(max(leastKept, keptBlocks*s.traffic.trades), maxKeptGrowth*leastKept) - leastKept))
 }

@@ -18,7 +18,7 @@ func TestMemoryFollowsTheTraffic(t *testing.T) {
 			s.traffic.written = c.perSecond / 10 * bytesPerTrade
 			s.followTraffic(c.perSecond / 10)
 		}
-		if cache, kept := s.cache.size>>20, (leastKept+int(s.ids.extraKept.Load()))/1e6; cache != c.cacheMB || kept != c.keptMillions {
+		if cache, kept := s.cache.Size()>>20, (leastKept+int(s.ids.extraKept.Load()))/1e6; cache != c.cacheMB || kept != c.keptMillions {
 			t.Errorf("at %d a second the cache has %d MB, and %d million IDs may stay", c.perSecond, cache, kept)
 		}
 	}
