@@ -8,6 +8,7 @@ The journal cites tests by name, and some have since been deleted or renamed. Ea
 | `TestABackupThatIsTakenDuringATradeDoublesNothing` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestABackupWithADraftAndALaterStampDoublesNothing` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestACheckThatCannotEndStopsNoTrade` | d4cfc1f8 | No outbox is searched or recovered; heirs `TestNothingThatBefallsAnOutboxChangesAnAnswer` and `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
+| `TestAConfirmationGoesInNoList` | d4cfc1f8 | From version 4 dealers answer confirmations in lists. Heir `TestAConfirmationGoesInAListOnlyFromVersion4`, which keeps the old rule for earlier versions. |
 | `TestACrashDoesNotMakeAnothersReceiptPass` | d4cfc1f8 | No key is freed, and all outboxes of a member share its keys; heir `TestAKeyIsNeverFreedAndNeverTakesASecondTrade`. |
 | `TestACrashLeavesNoTradeInTheOutboxForGood` | d4cfc1f8 | Heir `TestProcessesThatAreKilledLoseNothingOfEachOther` (no file is left). |
 | `TestACrowdedGatewayCutsFewerBatches` | d4cfc1f8 | The crowded gap is gone. Heirs are `TestSlowAcksMakeFewerBatches` and `TestDealersWhoseTimeGoesOnBatchesAsSuchGetLargeOnes`. |
