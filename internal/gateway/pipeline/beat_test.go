@@ -188,7 +188,7 @@ func TestACrowdedLedgerKeepsToTheMiddleBeat(t *testing.T) {
 		} {
 			for block := range 120 {
 				now = now.Add(b.period)
-				b.listed.add(c.gateways, now)
+				b.noteListed(c.gateways, now)
 				b.observe(c.took)
 				if block >= 80 && b.period != c.want {
 					t.Fatalf("with %d gateways and blocks after %v, the beat is %v; busy: %t", c.gateways, c.took, b.period, machineBusy)

@@ -26,8 +26,8 @@
 // Otherwise the beat is never so long that its trades overflow a batch. It also doubles at once while new calls
 // wait over two beats for the gateway's CPU.
 //
-// While blocks list 14 batches or more for each beat, as with that many gateways, the beat is 200 ms, however busy the
-// machine. It is 400 ms only for as long as the time in work and queues is over 1.5 s.
+// While blocks list 14 batches or more for each beat, as with that many gateways, and for 10 s after that, the beat is 200 ms,
+// however busy the machine. So a pause, as at a handover, does not end it. It is 400 ms only for as long as the time in work and queues is over 1.5 s.
 //
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
