@@ -68,6 +68,7 @@ def sample() -> tuple[Counter, str]:
         text = get(g, "/metrics").decode()
         for beat in re.findall(r"^sealed_gateway_beat_seconds 0\.(\d)", text, re.M):
             beats[beat] += 1
+        sums["blocks"] = max([sums["blocks"], *map(float, re.findall(r"^sealed_gateway_height (\S+)", text, re.M))])
         for kind, stage, value in re.findall(r'^sealed_gateway_stage_seconds_(sum|count)\{stage="(\w+)"\} (\S+)', text, re.M):
             sums[stage + kind] += float(value)
     return sums, "/".join(str(beats[b]) for b in "124")
@@ -80,12 +81,12 @@ for second in range(called - 2, called + int(os.environ.get("AFTER", 16))):
     if last:
         d = {k: sums[k] - last[k] for k in sums}
         stages = [1000 * d.get(s + "sum", 0) / max(1, d.get(s + "count", 0)) for s in ("signatures", "acks", "block")]
-        rows[second - 1] = (f"{beats} " + " ".join(f"{x:.0f}" for x in stages) + "|"
+        rows[second - 1] = (f"{beats} {d['blocks']:.0f} " + " ".join(f"{x:.0f}" for x in stages) + "|"
                             + " ".join(f"{d.get(k, 0):.0f}" for k in ("n", "g", "o", "c", "idle", "disk", "steal")))
     last = sums
 lab.wait()
 r = json.load(open(f"{out}/report.json"))
-print("s p50 p99 late|beats sig acks block|cores:n g o c idle disk steal")
+print("s p50 p99 late|beats blocks sig acks block|cores:n g o c idle disk steal")
 for second, row in rows.items():
     s = r["seconds"][min(second, len(r["seconds"]) - 1)]
     print(f"{second} {s['p50_ms']:.0f} {s['p99_ms']:.0f} {s['late_p99_ms']:.0f}|{row}")

@@ -11,6 +11,10 @@ import (
 const (
 	arrivalLife = time.Second // longer than the longest beat and the acks that follow it
 	maxArrivals = 64          // of one gateway
+
+	// notesWait is how long after a block of trades the notes wait for the next, so as to need no block of their own.
+	// It is the gap that any gateway can already ask for, by naming the longest beat.
+	notesWait = batch.LongestBeat * 3 / 4
 )
 
 // A Gathering tells a dealer when it is time for a block. Gateways cut their batches on a
@@ -20,7 +24,7 @@ const (
 // The zero value is ready for use, by one goroutine at a time.
 type Gathering struct {
 	arrivals []arrival // in the order of delivery
-	proposed time.Time // when the last block was
+	proposed time.Time // when the last block of trades was
 }
 
 type arrival struct {
@@ -49,7 +53,8 @@ func (g *Gathering) Certified(id batch.ID, gateway sign.PublicKey, beat time.Dur
 	}
 }
 
-// Proposed notes that this dealer has made a block, or has been shown one.
+// Proposed notes that this dealer has made a block that lists a batch, or has been shown one.
+// A block of notes alone does not count, or the trades that follow it would wait for most of a beat.
 func (g *Gathering) Proposed(now time.Time) { g.proposed = now }
 
 // Ordered forgets a batch that a block lists.
@@ -78,7 +83,7 @@ func (g *Gathering) Wait(now time.Time) time.Duration {
 		}
 	}
 	if first.IsZero() {
-		return 0
+		return max(g.proposed.Add(notesWait).Sub(now), 0)
 	}
 	for gateway := range uncertified {
 		awaited = awaited || !certified[gateway]
