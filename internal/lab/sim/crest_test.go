@@ -221,3 +221,35 @@ func TestAHandoverAtTheCrestBesideADeadThird(t *testing.T) {
 		r.check(r.handOver(), time.Second)
 	})
 }
+
+// A block costs every dealer as much without trades as with them, and holds up the next.
+func TestAHandoversNotesShareTheBlocksOfTrades(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 4, Pool: 2, Gateways: crestSites, Latency: acrossFourSites}, func(t *testing.T, c *Cluster) {
+		g := startGrid(t, c, 1)
+		r := &crest{handoverRig: &handoverRig{Cluster: c, t: t, member: g.controller(0)}}
+		r.members = []*client.Member{r.member}
+		// bareGaps has a committee hand over, and returns how long after the block before it each block without trades came.
+		bareGaps := func(epoch uint64) (gaps []time.Duration) {
+			first := r.furthest().Status().Height + 1
+			r.callRound()
+			r.require("the closing", func() bool { return r.furthest().Status().Epoch > epoch })
+			for p, height := r.furthest(), first; height <= p.Status().Height; height++ {
+				if h := headerAt(t, p, height); h.Trades == 0 && h.Epoch == epoch {
+					gaps = append(gaps, time.Duration(h.TimeMs-headerAt(t, p, height-1).TimeMs)*time.Millisecond)
+				}
+			}
+			return gaps
+		}
+		stop := r.trade()
+		time.Sleep(3 * time.Second)
+		if gaps := bareGaps(1); len(gaps) > 0 && slices.Min(gaps) < 250*time.Millisecond {
+			t.Errorf("amid trades, blocks of notes alone came after %v", gaps)
+		}
+		stop()
+		time.Sleep(3 * time.Second)
+		if gaps := bareGaps(2); slices.Min(gaps) > 200*time.Millisecond {
+			t.Errorf("with no trades to wait for, blocks of notes came after %v", gaps)
+		}
+	})
+}

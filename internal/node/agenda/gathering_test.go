@@ -85,3 +85,22 @@ func TestBlocksKeepUpWithTheBeatWhileBatchesAreAlwaysOnTheirWay(t *testing.T) {
 		t.Errorf("a beat after the last block, the next waits %v more", wait)
 	}
 }
+
+func TestNotesWaitALittleForTheNextBlockOfTrades(t *testing.T) {
+	var g Gathering
+	expect := func(ms int, want time.Duration, why string) {
+		t.Helper()
+		if got := g.Wait(at(ms)); got != want {
+			t.Errorf("%s: the block waits %v, want %v", why, got, want)
+		}
+	}
+	expect(0, 0, "no trade has been ordered")
+	g.Proposed(at(0))
+	expect(40, 260*time.Millisecond, "trades have just been ordered")
+	g.Delivered(batch.ID{1}, sign.PublicKey{1}, at(290))
+	expect(300, 0, "a batch without a certificate adds nothing to the wait")
+
+	g.Proposed(at(1000))
+	g.Certified(batch.ID{1}, sign.PublicKey{1}, batch.ShortestBeat, at(1100))
+	expect(1100, 0, "the next certificate has come")
+}
