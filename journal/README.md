@@ -195,6 +195,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [notice](notice.md) | Preparing for a closing, and where the rest of a handover's delay goes. |
 | [after-a-handover](after-a-handover.md) | Why reads slowed the next epoch, why Keying stalled, and the pacer. |
 | [a-handover-at-the-crest](a-handover-at-the-crest.md) | What trades wait for at a handover, what it computes, and why one machine misses its limit. |
+| [the-beat-at-a-handover](the-beat-at-a-handover.md) | Why trades stayed slow long after a handover, on the grid and on one machine. |
 | [escrow](escrow.md) | Dealing to an absent winner in place of refreshing for it, the guards that takes, and [the tests that changed](escrow-tests.md). |
 | [decrees](decrees.md) | Proving the registry against a header, and why a decree signed today cannot follow one signed tomorrow. |
 | [founders](founders.md) | Drawing the first committee by commit and reveal, and what withholding buys. |

@@ -716,6 +716,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1312](1312-an-offer-until-after-2106-passed-for-lapsed.md) | An offer that expires after 2106 passed for lapsed | fixed |
 | [1313](1313-a-websocket-took-endless-empty-frames.md) | An office's WebSocket took endless frames that carry nothing | fixed |
 | [1314](1314-an-office-could-pass-a-repeat-off-as-live.md) | An office could have a TypeScript watch give one deal as live twice | fixed |
+| [1360](1360-a-handover-doubled-the-beat-of-a-crowd.md) | A handover's pause doubled the beat of many gateways, and kept it so | fixed |
+| [1361](1361-blocks-of-notes-held-up-trades.md) | Blocks of notes alone held up trades by most of a beat | fixed |
 | [1380](1380-an-unquoted-comma-still-cut-a-reading.md) | An unquoted comma still cut some readings short | fixed |
 | [1381](1381-an-empty-file-passed-for-salvaged-books.md) | An empty file passed for salvaged books | fixed |
 | [1382](1382-salvage-missed-votes-beside-a-history.md) | Salvage missed a dealer's votes if its history was named by itself | fixed |

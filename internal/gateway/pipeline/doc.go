@@ -32,7 +32,8 @@
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
 // that have no certificate yet. Here the beat is the shortest that the waiting offers name. A dealer uses only its
-// own monotonic clock. It does not wait at all once its certificates fill a block.
+// own monotonic clock. It does not wait at all once its certificates fill a block. Notes alone wait until 300 ms after
+// the last proposal that listed a batch, so that they share the next block of trades. A block of notes alone starts no wait.
 //
 //   - A gateway withholds certificates, or names a long beat: Half of their own beat, for each block.
 //   - A gateway's clock is wrong, or it offers certificates all the time: More blocks, but no more than one in 60
