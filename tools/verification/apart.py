@@ -7,21 +7,22 @@
   finish    gathers the evidence on the last machine, which judges it and exits with 1 if the run failed
   schedule  prints what must be done to the machines from outside, in seconds after `begin`; a slow disk has 10 operations a second for each node
 
---hosts names eight machines for the nodes, two for the gateways, one for a bucket, and one for the clients and the checks.
-The last needs 35 GB for the evidence, in c/data under --home.
-Each machine of nodes is one operator. Seven archive to a folder on their own disk, and the last to the bucket.
+For apart-sites, --hosts names five machines. Each of the first four is a site, with a quarter of the pools, two gateways and an office.
+For the other runs it names twelve: eight for the nodes, two for the gateways, and one for a bucket.
+The last machine always has the clients and the checks. It needs up to 35 GB for the evidence, in c/data under --home.
+Each machine of nodes is one operator, and archives to a folder on its own disk. If there is a bucket, the last of them archives to that.
 The layout, with every key, and the evidence cross the network in the clear, so use a private one. rehearse.py tries all this on one machine.
 """
 import argparse, contextlib, glob, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, time, urllib.request
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 sys.dont_write_bytecode = True
 import steps
 from machine import sh, write
 from steps import HERE, T, each, load
 
-LEAD = 15  # seconds
+LEAD = 25  # seconds, in which the watches connect
 FROZEN = 3  # seconds from stopping a machine's processes to cutting its power, in which it puts the evidence aside
 REFILL = 180  # seconds in which a lost archive must be whole again, as a wiped dealer must in the promise check
 LAYOUT_PORT, EVIDENCE_PORT, BUCKET_PORT = 8095, 8096, 8097
@@ -39,8 +40,34 @@ def patiently(do: Callable[[], T]) -> T:
     return do()
 
 
+class Places(NamedTuple):
+    nodes: list[str]
+    gateways: list[str]
+    bucket: list[str]  # one machine, or none
+
+
+def count_hosts(run: str) -> int:
+    return 5 if "sites" in load(f"{HERE}/runs/{run}.workload.json") else 12
+
+
+def places(hosts: list[str]) -> Places:
+    return Places(hosts[:4], hosts[:4], []) if len(hosts) == 5 else Places(hosts[:8], hosts[8:10], hosts[10:11])
+
+
 def victims(fault: Any, hosts: list[str]) -> list[str]:
-    return dict(blackout=hosts[:10], gateway_loses_power=hosts[8:9], archive_lost=hosts[10:11]).get(fault["kind"]) or [hosts[i] for i in fault.get("machines", [])]
+    nodes, gateways, bucket = places(hosts)
+    by_kind = dict(blackout=[h for h in hosts if h in nodes + gateways], gateway_loses_power=gateways[:1], archive_lost=bucket)
+    return by_kind.get(fault["kind"]) or [hosts[i] for i in fault.get("machines", [])]
+
+
+def sides(fault: Any, hosts: list[str]) -> tuple[list[str], list[str]]:
+    """Returns the two sides of a partition. Only that of a site cuts the clients off from anything."""
+    nodes, gateways, _ = places(hosts)
+    if fault["kind"] == "site_partition":
+        site = victims(fault, hosts)
+        return site, [h for h in hosts if h not in site]
+    split = fault.get("gateways_split", False)
+    return nodes[0:2] + nodes[4:6] + gateways[:1] * split, nodes[2:4] + nodes[6:8] + gateways[1:] * split
 
 
 def cuts_power(fault: Any) -> bool:
@@ -52,8 +79,7 @@ def schedule(timetable: Any, hosts: list[str]) -> list[dict[str, Any]]:
     for f in timetable["faults"]:
         kind, at, whom = f["kind"], f["at_s"], dict(hosts=victims(f, hosts))
         if kind.endswith("partition"):
-            split = f.get("gateways_split", False)
-            whom = dict(hosts=hosts[0:2] + hosts[4:6] + hosts[8:9] * split, others=hosts[2:4] + hosts[6:8] + hosts[9:10] * split)
+            kind, whom = kind.removeprefix("site_"), dict(zip(("hosts", "others"), sides(f, hosts)))
         do, undo = ("cut_power", "boot") if cuts_power(f) else (kind, dict(pause="resume", slow_disk="quick_disk").get(kind, "heal"))
         acts += [dict(at_s=LEAD + at + FROZEN * cuts_power(f), act=do, **whom), dict(at_s=LEAD + at + f["for_s"], act=undo, **whom)]
     return sorted(acts, key=lambda act: act["at_s"])
@@ -63,7 +89,8 @@ class Share:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.host, self.hosts, self.home, self.disk = options, options.host, options.hosts, options.home, options.disk
         self.sealed, self.lab, self.work, self.cluster = f"{options.bin}/sealed", f"{options.bin}/sealed-lab", f"{self.home}/work", f"{self.disk}/c"
-        self.nodes, self.gateways, self.bucket, self.chief = self.hosts[:8], self.hosts[8:10], self.hosts[10], self.hosts[11]
+        self.nodes, self.gateways, bucket = places(self.hosts)
+        self.bucket, self.chief = next(iter(bucket), None), self.hosts[-1]
         os.makedirs(self.work, exist_ok=True)
 
     def spawn(self, command: str) -> subprocess.Popen[bytes]:
@@ -80,7 +107,9 @@ class Share:
         subprocess.run(["tar", "-xC", to], input=patiently(lambda: urllib.request.urlopen(f"http://{self.chief}:{LAYOUT_PORT}/{name}").read()), check=True)
 
     def local(self) -> list[str]:
-        return [p["name"] for p in load(f"{self.cluster}/cluster.json")["processes"] if p["host"] == self.host]
+        layout = load(f"{self.cluster}/cluster.json")
+        everyone = layout["processes"] + [layout.get("office")] + (layout.get("other_offices") or [])
+        return [p["name"] for p in everyone if p and p["host"] == self.host]
 
     def now(self) -> float:
         return time.monotonic() - float(load(f"{self.home}/zero"))
@@ -90,6 +119,7 @@ class Share:
 
     def prepare(self) -> None:
         o = self.options
+        assert len(self.hosts) == count_hosts(o.run), f"{o.run} takes {count_hosts(o.run)} machines"
         timetable = steps.write_run(self.work, o.run, o.dealers, len(self.nodes), o.seed, o.rate)[1]
         if self.host == self.chief:
             self.lay_out(timetable["gateways"])
@@ -107,12 +137,13 @@ class Share:
     def lay_out(self, gateways: int) -> None:
         dealers, rate = self.options.dealers, load(f"{self.work}/workload.json")["phases"][0]["rate"]
         sh(f"""mkdir public unused; {self.lab} layout --dir c --dealers {dealers} --nodes {2 * dealers} --gateways {gateways} --whole-pools \
+            --workload {self.work}/workload.json --operators {len(self.nodes)} \
             --hosts {','.join(self.nodes)} --gateway-hosts {','.join(self.gateways)} --archive $PWD/unused --volume-trades {5 * rate} --hot-volumes 2""", cwd=self.home)
         write(f"{self.home}/c/s3", f"[default]\naws_access_key_id = owner\naws_secret_access_key = {BUCKET_KEY}\n")
         os.chmod(f"{self.home}/c/s3", 0o600)
         for p in load(f"{self.home}/c/cluster.json")["processes"]:
             path = f"{self.home}/c/processes/{p['name']}/config.toml"
-            place = f"s3://sealed?endpoint=http://{self.bucket}:{BUCKET_PORT}&credentials={self.cluster}/s3" if p["host"] == self.nodes[-1] else f"../../data/archive-{p['host']}"
+            place = f"s3://sealed?endpoint=http://{self.bucket}:{BUCKET_PORT}&credentials={self.cluster}/s3" if self.bucket and p["host"] == self.nodes[-1] else f"../../data/archive-{p['host']}"
             write(path, re.sub(r"(?m)^archives = .*", f'archives = ["{place}"]\narchive_key_may_delete = true', open(path).read()))
         self.publish("layout.tar", "c")
         self.spawn(f"exec python3 -m http.server --bind {self.chief} --directory {self.home}/public {LAYOUT_PORT}")
@@ -254,19 +285,19 @@ class Share:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("step", metavar="STEP", choices=["prepare", "begin", "boot", "finish", "schedule", "play", "freeze"])
-    parser.add_argument("--hosts", required=True, type=lambda text: text.split(","), help="all twelve, with commas")
+    parser.add_argument("--hosts", required=True, type=lambda text: text.split(","), help="all five or twelve, with commas")
     parser.add_argument("--host", help="this machine")
-    parser.add_argument("--bin", help="the folder of sealed, sealed-lab and versitygw")
+    parser.add_argument("--bin", help="the folder of sealed, sealed-lab and, for a bucket, versitygw")
     parser.add_argument("--disk", help="an empty folder on the disk that loses power, with the same path on every machine")
     parser.add_argument("--home", help="a new folder on a disk that keeps everything; the results go to work/ in it")
-    parser.add_argument("--run", help="for prepare and schedule: apart-during or apart-between")
+    parser.add_argument("--run", help="for prepare and schedule: apart-sites, apart-during or apart-between")
     parser.add_argument("--dealers", type=int, default=64, help="16 or 32 for a small trial")
     parser.add_argument("--rate", type=int, help="trades a second, for a trial")
     parser.add_argument("--seed", type=int)
     options = parser.parse_args()
     if options.step == "schedule":
         with tempfile.TemporaryDirectory() as work:
-            timetable = steps.write_run(work, options.run, options.dealers, 8, None, None)[1]
+            timetable = steps.write_run(work, options.run, options.dealers, len(places(options.hosts).nodes), None, None)[1]
         print(*map(json.dumps, schedule(timetable, options.hosts)), sep="\n")
         return 0
     return getattr(Share(options), options.step)() or 0

@@ -12,7 +12,7 @@ import base64, collections, glob, hashlib, json, os, socket, subprocess, sys
 from concurrent.futures import ThreadPoolExecutor
 
 load = lambda path: json.load(open(path))
-GRACE_LIMIT, PARTITION_LIMIT, BLACKOUT_LIMIT = 15, 10, 60  # seconds
+GRACE_LIMIT, PARTITION_LIMIT, BLACKOUT_LIMIT, HEARING_LIMIT = 15, 10, 60, 75  # seconds
 
 
 class Cluster:
@@ -114,6 +114,10 @@ def judge(work, timetable, report):
     hold("the lab's check", not absent, checks_that_did_not_run=absent)
     if not timetable["gateways_lie"]:
         hold("P17 no honest member is blamed", lab["honest_refused"] + lab["honest_throttled"] == 0, refused=lab["honest_refused"], throttled=lab["honest_throttled"])
+
+    if "heard" in lab:  # the lab knows nothing of the faults from outside, so its figure covers the watchers of a lost office too
+        slowest = lab["heard_p99_ms"]
+        hold("P61 P64 hearing", lab["heard"] == lab["saved"] and slowest is not None and slowest <= 1000 * HEARING_LIMIT, heard=lab["heard"], worst_window_p99_ms=slowest, outages=lab.get("outages"))
 
     trades = members["trades"]
     hold("P1 P3 P7 P8 the members' trades", not members["errors"] and set(asked["trades"].values()) == {len(trades)},
@@ -226,6 +230,10 @@ def judge(work, timetable, report):
             hold("the archive is whole when the ledger comes to rest", not struck_by[kind, a]["missing_at_rest"], missing=struck_by[kind, a]["missing_at_rest"])
         elif kind == "gateway_clock":
             e["took_effect"] = max(abs(ahead - f["by_s"]) for ahead in struck_by[kind, a]["ahead_s"]) < 2
+        if f.get("site"):  # one of four, so the other three must go on saving, and end a handover
+            fewest = min(sum(s["saved"] for s in lab["seconds"][t:t + 10]) for t in range(a, b - 9))
+            handed_over = any(a < begun and end and end < b for begun, end in handovers)
+            hold("P70 a lost site", fewest > 10 * rate / 4 and handed_over >= (kind == "site_partition"), **{f"{kind} at {a}": dict(fewest_saved_in_10_s=fewest, handed_over=handed_over)})
         if "bytes_lost" in struck_by[kind, a]:  # the harness has seen the processes die, and an unsynced write of its own vanish
             e["bytes_lost_by_nodes"] = sum(struck_by[kind, a]["bytes_lost"])
         if not all(struck_by[kind, a].get("vanished", [])):

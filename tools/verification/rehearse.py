@@ -1,33 +1,34 @@
 #!/usr/bin/env python3
 """Tries apart.py on this machine alone, with 16 dealers on the stand-ins of machine.py. Run it as root, in namespaces of its own:
 
-  unshare --mount --net rehearse.py RUN BIN FOLDER
+  unshare --mount --net rehearse.py RUN BIN FOLDER [RATE]
 """
 import contextlib, os, signal, sys, time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from apart import schedule
+from apart import count_hosts, places, schedule
 from machine import Machine, connect, cut
 from steps import HERE, each, write_run
 
 run, programs, folder = sys.argv[1], os.path.abspath(sys.argv[2]), os.path.abspath(sys.argv[3])
-machines = {m.host: m for m in (Machine(i, f"{folder}/m{i}", cores=4 if i < 11 else 16, threads=2) for i in range(12))}
+count, rate = count_hosts(run), sys.argv[4] if sys.argv[4:] else 200
+machines = {m.host: m for m in (Machine(i, f"{folder}/m{i}", cores=4 if i < count - 1 else 16, threads=2) for i in range(count))}
 
 
 def step(name: str, hosts: list[str]) -> None:
-    command = f"python3 {HERE}/apart.py {name} --run {run} --dealers 16 --rate 200 --hosts {','.join(machines)} --bin {programs}"
+    command = f"python3 {HERE}/apart.py {name} --run {run} --dealers 16 --rate {rate} --hosts {','.join(machines)} --bin {programs}"
     codes = each(lambda m: m.spawn(f"{command} --host {m.host} --home {m.folder}/home --disk {m.disk}").wait(), [machines[host] for host in hosts])
     assert not any(codes), f"{name} failed: see {folder}/*/errors"
 
 
 try:
-    connect(list(machines.values())[:-1])
+    connect(list(machines.values()))
     each(Machine.mount, machines.values())
     step("prepare", list(machines))
     began, partition, pool = time.time(), contextlib.ExitStack(), ThreadPoolExecutor()
     step("begin", list(machines))
-    for act in schedule(write_run(folder, run, 16, 8, None, None)[1], list(machines)):
+    for act in schedule(write_run(folder, run, 16, len(places(list(machines)).nodes), None, None)[1], list(machines)):
         time.sleep(max(0, began + act["at_s"] - time.time()))
         one, other = ([machines[host] for host in act.get(side, [])] for side in ("hosts", "others"))
         match act["act"]:
