@@ -26,6 +26,9 @@ type UpgradeOptions struct {
 	// no slip was lost. Set it if the ledger is too long to search. See journal/member-upgrade.md.
 	From uint64
 
+	// The next three let an upgrade finish that would otherwise refuse. They are off because each gives up, for some references,
+	// the promise that a repeat gets its first receipt. Set one once you have checked what the refusal names. See journal/member-upgrade.md.
+
 	// AcceptReused goes on though a reference stood for several orders. It then names the latest that was saved, for ever.
 	AcceptReused bool
 	// AcceptWrittenOff goes on though trades of the member are written off. Unless a slip names such a trade, its reference counts as new.

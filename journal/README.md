@@ -179,6 +179,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [reports/](reports) | The raw reports of past runs, from which `make plots` draws its figures. |
 | [bugs/](bugs/README.md) | The numbered bugs by component, a file each: status, cause, fix, tests, cost and the attempts to break the fix. The open ones are the [known issues](../docs/known-issues.md). |
 | **Around the ledger** | |
+| [one-of-each](one-of-each.md) | Moving the choice of gateways out of the SDK, one view of the roster, and which small helpers were merged. |
 | [outbox-queue](outbox-queue.md) | The outbox as one log: erasure by key, and one sync for an order in place of eight. |
 | [typescript-deals-and-inbox](typescript-deals-and-inbox.md) | Deals in the second client, and how a page keeps a watch open. |
 | [typescript-in-version-4](typescript-in-version-4.md) | The second client's order keys, and what it found in the first. |

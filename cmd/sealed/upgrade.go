@@ -25,6 +25,7 @@ type memberUpgrade struct {
 	// From spares the search of a long ledger. See client.UpgradeOptions for what it gains, and why it is off.
 	From uint64 `placeholder:"POSITION" help:"Search only from here. This is your word that the outboxes hold the slips of all earlier trades: a reference whose slip is lost could be saved twice."`
 
+	// See client.UpgradeOptions for what these gain, why they are off, and when to turn them on.
 	AcceptReused     bool `help:"Go on though references were used for several orders. Each then names its latest trade for ever."`
 	AcceptWrittenOff bool `help:"Go on though trades of the member are written off. Unless a slip names one, its reference counts as new."`
 	AcceptDamaged    bool `help:"Go on though slips are damaged. Their references count as new."`
