@@ -80,17 +80,23 @@ func (eightLanes) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
 		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
 }
 
+func (eightLanes) mulTwice(scalars [2][]Scalar, points []Point, out [2][]Encoded) {
+	lanes.MulTwice(
+		func(k, i int) lanes.Scalar { return scalars[k][i].Bytes() },
+		func(i int) *lanes.Point { return coordinates(points[i].get()) }, out)
+}
+
 // fewScalars is the most that take less time one by one than together. One trade never has more for a base.
 const fewScalars = 2
 
 // newBase builds each of two tables when it is first needed. Most callers always have few scalars, or always many.
 func (eightLanes) newBase(p *Point) *Base {
 	base := *coordinates(p.get())
-	table := sync.OnceValue(func() *lanes.Table { return lanes.NewTable(&base) })
+	table := sync.OnceValue(func() mulTable { return newTable(&base) })
 	comb := sync.OnceValue(func() *lanes.Comb { return lanes.NewComb(&base) })
 	return &Base{func(scalars []Scalar, out []Encoded) {
 		if len(out) > fewScalars {
-			lanes.MulTable(func(i int) lanes.Scalar { return scalars[i].Bytes() }, table(), out)
+			table()(func(i int) lanes.Scalar { return scalars[i].Bytes() }, out)
 			return
 		}
 		for i := range out {
@@ -99,6 +105,18 @@ func (eightLanes) newBase(p *Point) *Base {
 			out[i] = product.Encode()
 		}
 	}}
+}
+
+// A mulTable sets out[i] to the encoding of scalar(i) times one base.
+type mulTable func(scalar func(i int) lanes.Scalar, out []Encoded)
+
+func newTable(base *lanes.Point) mulTable {
+	if wide {
+		table := lanes.NewWideTable(base)
+		return func(scalar func(int) lanes.Scalar, out []Encoded) { lanes.MulWideTable(scalar, table, out) }
+	}
+	table := lanes.NewTable(base)
+	return func(scalar func(int) lanes.Scalar, out []Encoded) { lanes.MulTable(scalar, table, out) }
 }
 
 // evaluateInLanes sets out[i] to a small polynomial's unreduced value at i+1, and reports whether the processor could.

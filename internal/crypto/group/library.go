@@ -64,6 +64,12 @@ func (library) mulPairs(scalars []Scalar, points []Point, out []Encoded) {
 	}
 }
 
+func (l library) mulTwice(scalars [2][]Scalar, points []Point, out [2][]Encoded) {
+	for k := range out {
+		l.mulPairs(scalars[k], points, out[k])
+	}
+}
+
 func (library) newBase(base *Point) *Base {
 	table := curve.NewRistrettoBasepointTable(base.get())
 	return &Base{func(scalars []Scalar, out []Encoded) {

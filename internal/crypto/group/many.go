@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -12,6 +13,7 @@ type engine interface {
 	multiMul(scalars []Scalar, points []Point) Point
 	combineEach(scalars []Scalar, rows [][]Point, out []Encoded)
 	mulPairs(scalars []Scalar, points []Point, out []Encoded)
+	mulTwice(scalars [2][]Scalar, points []Point, out [2][]Encoded)
 	newBases(points []Point) *Bases
 	newBase(p *Point) *Base
 }
@@ -39,6 +41,22 @@ func MulEach(s *Scalar, points []Point, out []Encoded) {
 // MulPairs sets out[i] to the encoding of scalars[i]·points[i].
 func MulPairs(scalars []Scalar, points []Point, out []Encoded) {
 	engineFor(len(points), 2, 4).mulPairs(scalars[:len(points)], points, out[:len(points)])
+}
+
+// fewPoints is the most whose two products each are quicker side by side, as they fill one vector of lanes.
+const fewPoints = 4
+
+// MulTwice returns the encodings of scalars[k][i]·points[i].
+func MulTwice(scalars [2][]Scalar, points []Point) [2][]Encoded {
+	n := len(points)
+	all := make([]Encoded, 2*n)
+	out := [2][]Encoded{all[:n:n], all[n:]}
+	if n <= fewPoints {
+		MulPairs(slices.Concat(scalars[0][:n], scalars[1][:n]), slices.Concat(points, points), all)
+	} else {
+		fastest.mulTwice(scalars, points, out)
+	}
+	return out
 }
 
 // MultiMul returns the sum of scalars[i]·points[i]. Its time depends on both.

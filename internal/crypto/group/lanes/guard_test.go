@@ -128,6 +128,29 @@ func TestEachLaneChoosesItsOwnEntry(t *testing.T) {
 	})
 }
 
+func TestEachLaneLooksUpItsOwnEntry(t *testing.T) {
+	betweenGuardPages(t, func(t *testing.T, side guardtest.Side, rng *rand.Rand) {
+		if !ifma {
+			t.Skip("only AVX-512 has wide tables")
+		}
+		table, got := guardtest.New[[2]affine](t, side), guardtest.New[affine](t, side)
+		for half := range table {
+			table[half] = affine{corner(rng, 52), corner(rng, 52), corner(rng, 51)}
+		}
+		for negative := 0; negative < 1<<width && !t.Failed(); negative++ {
+			indexes := rng.Uint32()
+			lookUpIFMA(got, table, indexes, mask(negative))
+			for lane := range width {
+				index := 0
+				for bit := range 4 {
+					index = 2*index + int(indexes>>(8*bit+lane)&1)
+				}
+				expectSigned(t, "lookUp", got, lane, &table[index/width], index%width, mask(negative))
+			}
+		}
+	})
+}
+
 func TestQuadSelectionWithEveryDigit(t *testing.T) {
 	betweenGuardPages(t, func(t *testing.T, side guardtest.Side, rng *rand.Rand) {
 		if !ifma {

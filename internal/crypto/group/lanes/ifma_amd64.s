@@ -179,6 +179,30 @@ next:
 	VZEROUPPER
 	RET
 
+// INDEX_BIT shifts the indexes in Z15, and adds a bit in the lanes that the lowest byte of AX names.
+#define INDEX_BIT KMOVB AX, K2; SHRL $8, AX; VPMOVM2Q K2, Z16; VPADDQ Z15, Z15, Z15; VPSUBQ Z16, Z15, Z15
+
+#define LOOK_UP(at, a, b, c, d, e) \
+	READ(at(SI), a, b, c, d, e); \
+	VPERMT2Q (at+960)(SI), Z15, a; VPERMT2Q (at+1024)(SI), Z15, b; VPERMT2Q (at+1088)(SI), Z15, c; \
+	VPERMT2Q (at+1152)(SI), Z15, d; VPERMT2Q (at+1216)(SI), Z15, e
+
+// func lookUpIFMA(out *affine, table *[2]affine, indexes uint32, negative mask)
+TEXT ·lookUpIFMA(SB), NOSPLIT, $0-21
+	MOVQ   out+0(FP), DI
+	MOVQ   table+8(FP), SI
+	MOVL   indexes+16(FP), AX
+	KMOVB  negative+20(FP), K1
+	CONSTANTS
+	VPXORQ Z15, Z15, Z15
+	INDEX_BIT; INDEX_BIT; INDEX_BIT; INDEX_BIT
+	LOOK_UP(0, Z0, Z1, Z2, Z3, Z4)
+	LOOK_UP(320, Z5, Z6, Z7, Z8, Z9)
+	LOOK_UP(640, Z10, Z11, Z12, Z13, Z14)
+	WRITE_SIGNED
+	VZEROUPPER
+	RET
+
 #define BROADCAST(m, a, b, c, d, e) \
 	VPBROADCASTQ 0+m, a; VPBROADCASTQ 64+m, b; VPBROADCASTQ 128+m, c; VPBROADCASTQ 192+m, d; VPBROADCASTQ 256+m, e
 

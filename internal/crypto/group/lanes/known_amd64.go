@@ -100,7 +100,7 @@ var knownOffset = func() (offset edwards25519.Scalar) {
 	ones := [64]byte{32: 3}
 	copy(ones[:], slices.Repeat([]byte{0xff}, 32))
 	offset.SetUniformBytes(ones[:])
-	return *offset.Multiply(&offset, &oneHalf)
+	return *offset.Multiply(&offset, oneHalf)
 }()
 
 // toothSigns are a scalar as the sum of ±2^i for i below 258, with a set bit for plus and a word for each tooth.
@@ -108,7 +108,7 @@ type toothSigns [knownTeeth]uint64
 
 func (t *toothSigns) set(s *edwards25519.Scalar) {
 	var b [40]byte
-	copy(b[:], new(edwards25519.Scalar).MultiplyAdd(s, &oneHalf, &knownOffset).Bytes())
+	copy(b[:], new(edwards25519.Scalar).MultiplyAdd(s, oneHalf, &knownOffset).Bytes())
 	for k := range t {
 		t[k] = binary.LittleEndian.Uint64(b[k*knownSpacing/8:]) >> (k * knownSpacing % 8)
 	}

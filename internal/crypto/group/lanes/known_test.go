@@ -25,7 +25,7 @@ func TestSumKnownMatchesTheReference(t *testing.T) {
 		}
 		one := scalar([]byte{1})
 		edgeWeights := []edwards25519.Scalar{{}, one, scalar(bytes.Repeat([]byte{0xff}, 16)), scalar(bytes.Repeat([]byte{0x88}, 16)), scalar(bytes.Repeat([]byte{0x77}, 16))}
-		edgeScalars := []edwards25519.Scalar{{}, one, *new(edwards25519.Scalar).Negate(&one), knownOffset, oneHalf}
+		edgeScalars := []edwards25519.Scalar{{}, one, *new(edwards25519.Scalar).Negate(&one), knownOffset, *oneHalf}
 		for _, size := range [][2]int{{0, 0}, {0, 9}, {9, 0}, {1, 1}, {8, 8}, {43, 44}, {maxStraus, 65}, {maxStraus + 1, 65}} {
 			var scalars []edwards25519.Scalar
 			var encoded [][32]byte

@@ -2,18 +2,23 @@
 
 package lanes
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"filippo.io/edwards25519"
+)
 
 // This file multiplies by a different secret scalar in each lane.
 
 // laneSigns are the recoded scalars of eight lanes. For each bit, a mask has the lanes in which it is set.
-type laneSigns [256]mask
+// The last few are never set, and are for a WideTable.
+type laneSigns [wideTerms]mask
 
-// load recodes scalars first to first+7 of count. Lanes past the end get no bits.
-func (s *laneSigns) load(scalar func(i int) Scalar, first, count int) {
+// load recodes the halves of scalars first to first+7 of count, given the offsetOf their terms. Lanes past the end get no bits.
+func (s *laneSigns) load(scalar func(i int) Scalar, first, count int, offset *edwards25519.Scalar) {
 	var recoded [width]signs
 	for lane := range min(width, count-first) {
-		recoded[lane] = signsOfHalf(scalar(first + lane))
+		recoded[lane] = recode(scalar(first+lane), quarter, offset)
 	}
 	for at := range len(signs{}) {
 		var rows uint64
@@ -108,7 +113,7 @@ func MulPairs[E ~[32]byte](scalar func(i int) Scalar, at func(i int) *Point, out
 	table, recoded := new([8]addend), new(laneSigns)
 	defer clear(recoded[:])
 	encodeDoubles(&w.enc, out, func(first int) *point {
-		recoded.load(scalar, first, len(out))
+		recoded.load(scalar, first, len(out), signsOffset)
 		w.p.load(at, first, len(out))
 		idle := omitIdle(first, len(out))
 		w.oddMultiples(table, idle)
@@ -122,6 +127,65 @@ func MulPairs[E ~[32]byte](scalar func(i int) Scalar, at func(i int) *Point, out
 		}
 		return &w.sum
 	})
+}
+
+// MulTwice sets out[k][i] to the encoding of scalar(k, i)·at(i). Each point gets one comb, whose doublings both
+// of its products share. That takes 318 doublings, where MulPairs would take 504.
+func MulTwice[E ~[32]byte](scalar func(k, i int) Scalar, at func(i int) *Point, out [2][]E) {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	comb, recoded, count := new([8]addend), new(laneSigns), len(out[0])
+	defer clear(recoded[:])
+	products := make([]E, (count+width-1)/width*2*width) // a vector of first ones, and then the second ones of the same points
+	defer clear(products)
+	encodeDoubles(&w.enc, products, func(place int) *point {
+		k, first := place/width%2, place/(2*width)*width
+		if k == 0 {
+			w.p.load(at, first, count)
+			w.fillComb(comb)
+		}
+		recoded.load(func(i int) Scalar { return scalar(k, i) }, first, count, signsOffset)
+		w.sum = identity
+		for shift := singleSpacing - 1; shift >= 0; shift-- {
+			w.q.chooseAddend(comb, recoded.digits(shift, singleSpacing))
+			addPoint(&w.sum, &w.q, omitT)
+			if shift > 0 {
+				double(&w.sum, 1)
+			}
+		}
+		return &w.sum
+	})
+	for i := range count {
+		place := i/width*2*width + i%width
+		out[0][i], out[1][i] = products[place], products[place+width]
+	}
+}
+
+// singleSpacing is that of a comb which covers a whole scalar.
+const singleSpacing = 256 / 4
+
+// fillComb builds such a comb of w.p, which it spoils. It visits the entries so that each differs from the last in the sign of one tooth.
+func (w *workspace) fillComb(comb *[8]addend) {
+	var twice [3]addend // each of the lower teeth
+	w.sum = identity
+	for k := range twice {
+		w.q.set(&w.p)
+		w.q.negate(^mask(0))
+		addPoint(&w.sum, &w.q, 0)
+		double(&w.p, 1)
+		twice[k].set(&w.p)
+		double(&w.p, singleSpacing-1)
+	}
+	w.q.set(&w.p)
+	addPoint(&w.sum, &w.q, 0)
+	comb[0].set(&w.sum)
+	index := 0
+	for _, k := range [...]int{0, 1, 0, 2, 0, 1, 0} {
+		addPoint(&w.sum, &twice[k], 0)
+		twice[k].negate(^mask(0))
+		index ^= 1 << k
+		comb[index].set(&w.sum)
+	}
 }
 
 // A Table is the precomputed multiples of one base, the same in every lane.
@@ -139,7 +203,7 @@ func MulTable[E ~[32]byte](scalar func(i int) Scalar, table *Table, out []E) {
 	recoded := new(laneSigns)
 	defer clear(recoded[:])
 	encodeDoubles(&w.enc, out, func(first int) *point {
-		recoded.load(scalar, first, len(out))
+		recoded.load(scalar, first, len(out), signsOffset)
 		idle := omitIdle(first, len(out))
 		w.sum = identity
 		for shift := spacing - 1; shift >= 0; shift-- {

@@ -24,28 +24,37 @@ type digit struct {
 	negative mask
 }
 
-var oneHalf, quarter, signsOffset = func() (half, quarter, offset edwards25519.Scalar) {
-	small := func(b ...byte) *edwards25519.Scalar {
-		s, _ := new(edwards25519.Scalar).SetUniformBytes(append(b, make([]byte, 64-len(b))...))
-		return s
-	}
-	quarter.Invert(small(4))
-	offset.Multiply(small(slices.Repeat([]byte{0xff}, 32)...), half.Invert(small(2)))
-	return half, quarter, offset
-}()
+var oneHalf, quarter = inverseOf(2), inverseOf(4)
+
+func scalarOf(littleEndian ...byte) *edwards25519.Scalar {
+	s, _ := new(edwards25519.Scalar).SetUniformBytes(append(littleEndian, make([]byte, 64-len(littleEndian))...))
+	return s
+}
+
+func inverseOf(small byte) *edwards25519.Scalar {
+	return new(edwards25519.Scalar).Invert(scalarOf(small))
+}
+
+// offsetOf returns (2^terms - 1)/2.
+func offsetOf(terms int) *edwards25519.Scalar {
+	ones := append(slices.Repeat([]byte{0xff}, terms/8), 1<<(terms%8)-1)
+	return new(edwards25519.Scalar).Multiply(scalarOf(ones...), oneHalf)
+}
+
+var signsOffset = offsetOf(256)
 
 // signsOf recodes s. The bits b stand for 2b - (2^256 - 1), so b = s/2 + (2^256 - 1)/2.
-func signsOf(s Scalar) signs { return recode(s, &oneHalf) }
+func signsOf(s Scalar) signs { return recode(s, oneHalf, signsOffset) }
 
 // signsOfHalf recodes s/2, for products that go through the encoder, which doubles.
-func signsOfHalf(s Scalar) signs { return recode(s, &quarter) }
+func signsOfHalf(s Scalar) signs { return recode(s, quarter, signsOffset) }
 
-func recode(s Scalar, factor *edwards25519.Scalar) signs {
+func recode(s Scalar, factor, offset *edwards25519.Scalar) signs {
 	var b edwards25519.Scalar
 	if _, err := b.SetCanonicalBytes(s[:]); err != nil {
 		panic(err)
 	}
-	return signs(b.MultiplyAdd(&b, factor, &signsOffset).Bytes())
+	return signs(b.MultiplyAdd(&b, factor, offset).Bytes())
 }
 
 // digit reads four terms, step apart, that lie in one 64-bit word. Tables hold the sums whose top term is plus.
@@ -145,9 +154,7 @@ func NewTables(count int, at func(i int) *Point) Tables {
 
 // fillCombs builds combs whose teeth are so many doublings of p apart. It spoils p.
 func fillCombs(out [][8]affine, p *point, apart int) {
-	// All the entries share one inversion, which would otherwise be three quarters of the work.
-	var denominators [combs * 8]struct{ z, before element }
-	product := one
+	var denominators [combs * 8]denominator
 	for c := range out {
 		var teeth [4]addend
 		for k := range teeth {
@@ -157,16 +164,27 @@ func fillCombs(out [][8]affine, p *point, apart int) {
 		for index := range out[c] {
 			var q addend
 			q.setSum(&teeth, 8|index)
-			out[c][index] = q.affine
-			d := &denominators[8*c+index]
-			d.z, d.before = q.z, product
-			mul(&product, &product, &q.z)
+			out[c][index], denominators[8*c+index].z = q.affine, q.z
 		}
+	}
+	divide(denominators[:8*len(out)], func(i int) *affine { return &out[i/8][i%8] })
+}
+
+// A denominator is the Z of an entry of a table, with room for the product of those before it.
+type denominator struct{ z, before element }
+
+// divide divides each entry by its Z. All share one inversion, which would otherwise be three quarters of the work on a table.
+func divide(denominators []denominator, entry func(i int) *affine) {
+	product := one
+	for i := range denominators {
+		d := &denominators[i]
+		d.before = product
+		mul(&product, &product, &d.z)
 	}
 	var rest, inverse element
 	invert(&rest, &product)
-	for i := 8*len(out) - 1; i >= 0; i-- {
-		a, d := &out[i/8][i%8], &denominators[i]
+	for i := range slices.Backward(denominators) {
+		a, d := entry(i), &denominators[i]
 		mul(&inverse, &rest, &d.before)
 		mul(&rest, &rest, &d.z)
 		mul(&a.sum, &a.sum, &inverse)
