@@ -18,6 +18,8 @@ const (
 	MaxNews   = maxNews
 	RollEvery = rollEvery
 
+	CheckpointEvery = checkpointEvery
+
 	MaxUnjudged, JudgedTogether, MaxRoundsBytes = maxUnjudged, judgedTogether, maxRoundsBytes
 )
 
@@ -47,6 +49,10 @@ func (b *Books) StoreStretches(ctx context.Context) error { return b.storeStretc
 
 func (b *Books) KeepUp(ctx context.Context) error {
 	return b.keepUp(ctx, slog.New(slog.DiscardHandler))
+}
+
+func (b *Books) Checkpoint(ctx context.Context) error {
+	return b.checkpoint(ctx, slog.Default())
 }
 
 // Select returns the rows of a query as text.

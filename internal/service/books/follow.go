@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -44,6 +45,9 @@ const (
 	// maxCommit bounds the trades of one transaction. A transaction takes all that arrived during the one
 	// before, so it grows as the office falls behind, and the pages that its trades share are written once.
 	maxCommit = 1 << 16
+	// commitGap is the least time from the start of one commit to that of the next. Each costs milliseconds whatever
+	// its size, and so does its news, so a busy office would otherwise spend two cores on ever smaller ones.
+	commitGap = 50 * time.Millisecond
 )
 
 // Follow adds the source's trades to the books, until the source or the context ends.
@@ -78,7 +82,7 @@ func (b *Books) take(ctx context.Context, source Source, r client.Range, settle 
 		return b.post(ctx, rounds, room, postings)
 	})
 	stages.Go(func() error {
-		for batch := range batches(postings) {
+		for batch := range batches(postings, commitGap) {
 			if err := commit(ctx, batch); err != nil {
 				return err
 			}
@@ -141,7 +145,7 @@ func judge(ctx context.Context, source Source, in chan *client.Trade, room *sema
 	var j deal.BatchJudge
 	var judges sync.WaitGroup
 	defer judges.Wait()
-	for trades := range batches(in) {
+	for trades := range batches(in, 0) {
 		roster, err := source.RosterFor(ctx, trades[len(trades)-1]) // it covers the earlier ones too
 		if err != nil {
 			return err
@@ -163,7 +167,7 @@ func judge(ctx context.Context, source Source, in chan *client.Trade, room *sema
 // post stores the proofs of rounds while they are being judged, and then passes on their postings in order.
 // Proofs whose trades are never committed are harmless, like those that a crash leaves.
 func (b *Books) post(ctx context.Context, in chan *round, room *semaphore.Weighted, out chan<- *posting) error {
-	for rounds := range batches(in) {
+	for rounds := range batches(in, 0) {
 		var trades []*client.Trade
 		for _, r := range rounds {
 			trades = append(trades, r.trades...)
@@ -193,10 +197,13 @@ func send[T any](ctx context.Context, to chan<- T, item T) error {
 	}
 }
 
-// batches waits for one item at a time, and yields it with those that are queued behind it.
-func batches[T any](queue chan T) iter.Seq[[]T] {
+// batches waits for one item at a time, and yields it with those that are queued behind it. It begins no two batches within a gap.
+func batches[T any](queue chan T, gap time.Duration) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
+		var due time.Time
 		for first := range queue {
+			time.Sleep(time.Until(due))
+			due = time.Now().Add(gap)
 			batch := []T{first}
 			for range len(queue) {
 				batch = append(batch, <-queue)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
@@ -106,6 +108,67 @@ func TestTheBodiesThatWaitForTheDiskAreBounded(t *testing.T) {
 		b := open(t, markettest.Databases["SQLite"](t), m)
 		if taken := followPastAStalledDisk(t, b, source{m.Roster, markettest.Number(1, trades...)}, books.JudgedTogether); taken > most {
 			t.Errorf("the books held %d of the largest trades", taken)
+		}
+	})
+}
+
+// A tricklingSource gives a trade each millisecond.
+type tricklingSource struct{ source }
+
+func (s tricklingSource) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*client.Trade, error] {
+	return func(yield func(*client.Trade, error) bool) {
+		for t, err := range s.source.Settle(ctx, from, follow) {
+			if !yield(t, err) {
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func junk(m *markettest.Market, count int) source {
+	trades := make([]*client.Trade, count)
+	for i := range trades {
+		trades[i] = m.Trade("ann", "bob", []byte("no deal"))
+	}
+	return source{m.Roster, markettest.Number(1, trades...)}
+}
+
+func TestALoneTradeIsCommittedAtOnceAndAStreamOfThemInFewCommits(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const count = 200
+		m := markettest.New(t, "ann", "bob")
+		b, began, followed := open(t, markettest.Databases["SQLite"](t), m), time.Now(), make(chan error)
+		go func() { followed <- b.Follow(t.Context(), tricklingSource{junk(m, count)}) }()
+		must(t, b.Await(t.Context(), 1))
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the first trade waited %v", waited)
+		}
+		commits := 1
+		for ; b.Position() < count; commits++ {
+			must(t, b.Await(t.Context(), b.Position()+1))
+		}
+		must(t, <-followed)
+		if took := time.Since(began); commits > 6 || took > 250*time.Millisecond {
+			t.Errorf("a trade each millisecond for %d ms took %d commits and %v", count, commits, took)
+		}
+	})
+}
+
+func TestSQLitesLogIsCopiedBeforeACommitHasTo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m, file := markettest.New(t, "ann", "bob"), markettest.Databases["SQLite"](t)
+		b := open(t, file, m)
+		keepUp(t, b)
+		synctest.Wait()
+		must(t, b.Follow(t.Context(), junk(m, books.CheckpointEvery)))
+		synctest.Wait()
+		info, err := os.Stat(file)
+		must(t, err)
+		if info.Size() < books.CheckpointEvery*int64(len(client.ID{})) {
+			t.Errorf("the database's own file has only %d bytes", info.Size())
 		}
 	})
 }

@@ -79,14 +79,14 @@ func BenchmarkCommit(b *testing.B) {
 // dealsPerSecond paces BenchmarkFollow, which then reports how long a deal waits until it can be pushed. At zero it reports the most that the office takes.
 var dealsPerSecond = flag.Int("rate", 0, "give BenchmarkFollow so many deals a second")
 
-// A steadySource gives its trades in ten blocks a second.
+// A steadySource gives its trades in 80 entries a second, as a stream does that twenty gateways feed.
 type steadySource struct {
 	source
 	began time.Time
 }
 
 func (s steadySource) due(position uint64) time.Time {
-	return s.began.Add(time.Duration(position) * time.Second / time.Duration(*dealsPerSecond)).Truncate(100 * time.Millisecond)
+	return s.began.Add(time.Duration(position) * time.Second / time.Duration(*dealsPerSecond)).Truncate(time.Second / 80)
 }
 
 func (s steadySource) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*client.Trade, error] {

@@ -92,6 +92,7 @@ func TestAMembersListIsWholeInMemoryAndInTheTableAsTradesReturn(t *testing.T) {
 func keepUp(t testing.TB, b *books.Books) {
 	var keeping sync.WaitGroup
 	keeping.Go(func() { b.KeepUp(t.Context()) })
+	keeping.Go(func() { b.Checkpoint(t.Context()) })
 	t.Cleanup(keeping.Wait)
 }
 

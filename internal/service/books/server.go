@@ -79,6 +79,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
 	tasks.Go(func() error { return b.keepUp(ctx, log) })
+	tasks.Go(func() error { return b.checkpoint(ctx, log) })
 	tasks.Go(func() error { return s.countLacking(ctx) })
 	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()
