@@ -30,6 +30,9 @@ random sub-shares, sub-shares in reverse, a false commitment, and two false poin
 | Salvage from each of the four, with 6 operators and 6 pools | It printed `settle`'s bytes. With 5 of either it printed nothing, and failed. |
 | 85 altered files of 4 seats: cut, lengthened, with a bit flipped or a sector zeroed | 32 gave `settle`'s bytes, and 53 were refused before any line. |
 
+The same run then passed at 64 seats with 21 liars, in 545 s, with kills of 21, 21 and 43 dealers and with 10 sets of each size. The deposit was usable down to 43 seats.
+From the one with all 21 lies, salvage printed `settle`'s bytes with 22 operators and 22 pools, and nothing with 21 of either.
+
 A file that is cut by a single byte is refused whole, though most of its dealings are sound. That was left, since every node has a copy.
 
 ## The rest that held
