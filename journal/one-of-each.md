@@ -37,7 +37,7 @@ The record of what the fetched roster's file holds stays apart, since it describ
 | Helper | Now | What stays apart, and why |
 |---|---|---|
 | A sleep that a context ends | `retry.Sleep`, in place of four | The public `office` package has its own. |
-| A doubling pause | `retry.Pause`, in place of nine | `ibft` doubles a gap of its own type of time, and reads that gap in a rule. |
+| A doubling pause | `retry.Pause`, in place of nine | `ibft` keeps its gap as state, because another of its rules reads it. |
 | A signal | `wake.Signal`, in place of eight | |
 | A cache bounded by cost | `recent.LRU`, in place of the store's and the archive reader's | `recent.Map` is for small values, and has no list. `ledger`'s memo forgets by age. |
 | A pacer | `pacer.Pacer`, as before | The scrub holds a rate of bytes, the archiver's loop adds a rest of its own to that pacer's, admission wraps `rate.Limiter`, and the lab's load keeps a schedule. To merge any of them would change when work runs. |
