@@ -27,11 +27,28 @@ The first design held each deal against the limit by itself, which needs no stat
 
 A commitment's file has the amount and the times, and neither the price nor the counterparty. A market-maker pays that file too. It was not measured apart.
 
-An offer that lapses must stop counting, or a house that offered its surplus in vain could not offer it again. Following the inbox for that would hold a watch open in every agent.
-Instead nothing is released until a new deal would be refused. The agent then asks the office about the commitments in the way, 48 in a call. A member within its limits makes no call.
+An offer that lapses must stop counting, or a house that offered its surplus in vain could not offer it again.
+Nothing is released until a new deal would be refused. The agent then asks the office about the commitments in the way, 48 in a call. A member within its limits makes no call.
 
 A repeat must not be refused because time has passed or a limit was lowered, since its caller would take a deal that stands for one that failed. So a deal that counts already passes, and before an
 acceptance is refused its key is looked up on the ledger, for the agent that was restored without its folder.
+
+## Deals that pass the agent by
+
+At first the agent counted only its own deals ([1395](bugs/1395-the-agents-limits-missed-other-deals.md)). The table above had ruled out the office, but the two sources do not exclude each other.
+
+| How to learn of other deals | Verdict |
+|---|---|
+| Ask the office before each deal | It is exact, but costs a proof of the tip and a handshake for each party to each deal, which is 40,000 of each in a second at the peak. |
+| Follow the inbox from a stored cursor | A new folder, or a backup that is over a week old, needs proofs that the office has dropped. Reading those trades shows a gateway whose they are. |
+| List the deals at the start and daily, and watch in between (chosen) | By default that is two calls a day, and one more idle watcher for each agent, of about 22 KB at the office. A controller that also waits for its inbox has each trade pushed twice. None of this was measured on a fleet. |
+| Have the command leave a note in the profile (chosen too) | It is the only way to know of the command's open offers, and has no delay. |
+
+The first version refused every deal until a folder had had a census. The test of an outage failed, and rightly: a new agent has always queued acceptances while the ledger is out of reach.
+So only a folder that is known to be a copy refuses. The agent knows that by the time at which a file's inode last changed, which no backup program can set.
+
+Three cases have no fix in the agent. An open offer that another holder of the key has signed is recorded nowhere that the agent could ask. Two holders can each make a deal in the same moment,
+and only a limit on the ledger could order them. And while no office answers, a deal that was made elsewhere cannot be learned, so the only safe answer would be to stop all deals in every outage of the office.
 
 ## An offer's fate
 

@@ -54,6 +54,7 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
 	t.Run("limits", func(t *testing.T) { keepWithinLimits(t, c) })
 	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c) })
+	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })
 }
 
 func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
@@ -126,6 +127,66 @@ func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
 	if s := decode[agent.Statement](t, stranger.call(200, period, "", "")); len(s.Lines)+len(s.Items) > 0 {
 		t.Errorf("a stranger's statement is %+v", s)
 	}
+}
+
+// countOtherDeals has m3 buy in three ways that pass its agent by. It kills the office.
+func countOtherDeals(t *testing.T, c *devnet.Cluster) {
+	profile, seller := c.ProfileDir("m3"), c.ProfileDir("m2")
+	sealed := func(input string, args ...string) string {
+		t.Helper()
+		command := exec.Command(c.Command[0], append([]string{"deal"}, append(args, "--timeout", "5m")...)...)
+		command.Stdin, command.Stderr = strings.NewReader(input), t.Output()
+		out, err := command.Output()
+		must(t, err)
+		return string(out)
+	}
+	offer := func(maker, to, side string, wh int) string {
+		return sealed("", "offer", "--profile", maker, "--to", to, side, "--wh", fmt.Sprint(wh), "--price", "0", "--start", delivery.Format(time.RFC3339))
+	}
+	copyOf := func(dir string) string {
+		copied := dir + "-copy"
+		must(t, exec.Command("cp", "-a", dir, copied).Run())
+		return copied
+	}
+	elsewhere, p := copyOf(profile), start(t, profile)
+	hasRoomUnder := func(wh int) {
+		t.Helper()
+		p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(wh, "m2", ""))
+	}
+	p.call(200, "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
+	backup := copyOf(filepath.Join(profile, "agent"))
+
+	offer(profile, "m2", "--buy", 999)
+	hasRoomUnder(9001)
+	sealed(offer(seller, "m3", "--sell", 2000), "accept", "--profile", profile, "-")
+	hasRoomUnder(7001)
+	sealed(offer(seller, "m3", "--sell", 3000), "accept", "--profile", elsewhere, "-")
+	waitUntil(t, "the agent has heard of the deal", func() bool {
+		return strings.Contains(p.call(200, "GET /metrics", "", ""), "sealed_agent_commitments 4\n")
+	})
+	hasRoomUnder(4001)
+
+	// The backup lacks all three. The open offer is on no ledger, so only the two deals can come back.
+	restore := func() {
+		p.kill()
+		must(t, os.RemoveAll(filepath.Join(profile, "agent")), os.Rename(copyOf(backup), filepath.Join(profile, "agent")))
+		p = start(t, profile)
+	}
+	restore()
+	waitUntil(t, "the office has listed the deals", func() bool {
+		r, err := p.try("POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
+		return err == nil && r.status == 200
+	})
+	hasRoomUnder(4999)
+
+	// With no office, a restart goes by its folder, and a restore cannot.
+	must(t, c.Kill(c.Offices()...))
+	p.kill()
+	p = start(t, profile)
+	hasRoomUnder(4999)
+	p.call(200, "POST /v1/offers", client.NewKey(), termsOf(4998, "m2", ""))
+	restore()
+	p.refuses(503, "unavailable", "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
 }
 
 func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {

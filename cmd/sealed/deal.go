@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/config"
 )
 
@@ -70,11 +71,19 @@ func (c *dealOffer) Run(ctx context.Context) error {
 		if c.Buy {
 			terms.Seller, terms.Buyer = c.To, name
 		}
-		if c.Ref != "" {
-			return printOffer(deal.ProposeOnce(ctx, member, c.Ref, terms))
+		offer, err := c.propose(ctx, member, terms)
+		if err != nil {
+			return err
 		}
-		return printOffer(deal.Propose(ctx, member, terms))
+		return printOffer(offer, notes.Leave(c.Profile, offer, name))
 	})
+}
+
+func (c *dealOffer) propose(ctx context.Context, member *client.Member, terms deal.Terms) (*deal.Offer, error) {
+	if c.Ref != "" {
+		return deal.ProposeOnce(ctx, member, c.Ref, terms)
+	}
+	return deal.Propose(ctx, member, terms)
 }
 
 // madeAt returns the time of the offer by the ledger's clock, from which its expiry counts, and by the true one, from
@@ -126,6 +135,12 @@ func (c *dealAccept) Run(ctx context.Context) error {
 	return c.with(func(member *client.Member) error {
 		outbox, err := c.outbox(member)
 		if err != nil {
+			return err
+		}
+		if _, err := offer.Request(member, c.Ref); err != nil { // another member's offer must not count
+			return err
+		}
+		if err := notes.Leave(c.Profile, offer, offer.Taker()); err != nil {
 			return err
 		}
 		if c.Ref != "" {

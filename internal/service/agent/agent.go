@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -54,6 +55,7 @@ type Agent struct {
 	unlock   func()
 
 	commitments commitments
+	census      census
 	tally       tally
 	officeCalls *semaphore.Weighted // see withOffice
 
@@ -100,6 +102,10 @@ func (a *Agent) openFiles(dir string) error {
 	if err := a.commitments.open(filepath.Join(dir, "commitments"), a.options.Log); err != nil {
 		return err
 	}
+	if err := plain.MakeDir(notes.Folder(a.options.Profile)); err != nil {
+		return err
+	}
+	a.census.open(dir)
 	return migrateQueue(context.Background(), dir, a.outbox)
 }
 
@@ -133,6 +139,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	background.Go(func() { a.answers.keepErasing(ctx) })
 	background.Go(func() { a.keepReleasing(ctx) })
+	background.Go(func() { a.keepCounting(ctx) })
 	a.watches.ctx = ctx
 	defer a.watches.close()
 	a.upgrader.ctx = ctx

@@ -10,25 +10,14 @@ import (
 	"time"
 
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/office"
 )
 
 const quarter = 15 * time.Minute
 
-// A commitment is energy that the member may have to deliver or take, because the agent has signed or accepted an offer.
-// Its file in agent/commitments is durable before the offer or the acceptance leaves the agent.
-type commitment struct {
-	Deal     deal.ID   `json:"deal"`
-	Sells    bool      `json:"sells"`
-	Wh       uint64    `json:"wh"`
-	Start    time.Time `json:"start"`
-	End      time.Time `json:"end"`
-	Deadline time.Time `json:"deadline"`
-}
-
-func commitmentOf(o *deal.Offer, member string) commitment {
-	return commitment{o.Deal, o.Seller == member, o.AmountWh, o.Start, o.End, o.Expires}
-}
+// A commitment's file in agent/commitments is durable before its offer or its acceptance leaves the agent.
+type commitment notes.Commitment
 
 // whIn returns the Wh that fall in the quarter of an hour from a time, rounded up.
 func (c commitment) whIn(start time.Time) int64 {
@@ -133,6 +122,24 @@ func (s *commitments) add(c commitment, limit int64) (rivals []commitment, err e
 	return nil, err
 }
 
+// include records a commitment that was made elsewhere, whatever the limit.
+func (s *commitments) include(c commitment) error {
+	defer s.writing.lock(c.Deal.String())()
+	s.mu.Lock()
+	_, has := s.held[c.Deal]
+	s.mu.Unlock()
+	if has {
+		return nil
+	}
+	if err := s.replace(fingerprint(c.Deal), c); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held[c.Deal] = c
+	return nil
+}
+
 func (s *commitments) reserve(c commitment, limit int64) (isNew bool, rivals []commitment, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -186,13 +193,22 @@ func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) erro
 	if o.Kind != deal.KindDeal || a.commitments.has(o.Deal) {
 		return nil
 	}
+	if err := a.takeNotes(); err != nil {
+		return err
+	}
 	limits, err := a.checkLimits(&o.Terms, signsOffer)
 	if err != nil {
 		return err
 	}
-	c := commitmentOf(o, o.Taker())
+	party := o.Taker()
 	if signsOffer {
-		c = commitmentOf(o, o.Maker)
+		party = o.Maker
+	}
+	c := commitment(notes.CommitmentOf(o.Deal, &o.Terms, party))
+	if a.hasOffice() {
+		if err := a.census.await(ctx, c); err != nil {
+			return err
+		}
 	}
 	rivals, refusal := a.commitments.add(c, limits.MaxWhPerQuarter)
 	if rivals == nil {
@@ -205,6 +221,11 @@ func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) erro
 	}
 	_, err = a.commitments.add(c, limits.MaxWhPerQuarter)
 	return err
+}
+
+// takeNotes counts the offers that the command has signed or accepted with this profile.
+func (a *Agent) takeNotes() error {
+	return notes.Take(a.options.Profile, func(c notes.Commitment) error { return a.commitments.include(commitment(c)) })
 }
 
 func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) {
@@ -239,6 +260,7 @@ func (a *Agent) releaseLapsed(ctx context.Context, held []commitment) error {
 // keepReleasing drops old commitments each hour, until the context ends.
 func (a *Agent) keepReleasing(ctx context.Context) {
 	for {
+		_ = a.takeNotes() // so that they do not pile up; the next deal reports any failure
 		if limits, err := loadLimits(a.options.Profile); err == nil {
 			now, _ := a.member.Clock()
 			a.commitments.releaseBefore(now.Add(-time.Duration(limits.MaxDaysPast+1) * day))

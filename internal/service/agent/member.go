@@ -20,7 +20,7 @@ func (a *Agent) routeMember(api router) {
 	}, unqueued(a, a.fate))
 }
 
-// maxOfficeCalls is under the calls that an office takes of one member at once. With maxWatches it is also under the watches.
+// maxOfficeCalls is under the calls that an office takes of one member at once. With maxWatches and the census's watch it is within the watches.
 const maxOfficeCalls = 3
 
 // withOffice gives ask a client of the profile's offices, whose list is read anew so that a change needs no restart.

@@ -1,0 +1,78 @@
+// Package notes lets a command tell the agent of its profile about the offers that it signs or accepts, so that they count
+// towards the agent's limits. Nothing else could, since an offer is on no ledger until it is accepted.
+package notes
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/storage/plain"
+)
+
+// A Commitment is energy that a member may have to deliver or take.
+type Commitment struct {
+	Deal     deal.ID   `json:"deal"`
+	Sells    bool      `json:"sells"`
+	Wh       uint64    `json:"wh"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+	Deadline time.Time `json:"deadline"`
+}
+
+// CommitmentOf returns what a deal commits one of its parties to.
+func CommitmentOf(id deal.ID, t *deal.Terms, party string) Commitment {
+	return Commitment{id, t.Seller == party, t.AmountWh, t.Start, t.End, t.Expires}
+}
+
+const suffix = ".note"
+
+// Folder returns that of a profile's notes. Only an agent makes it, so a profile that has none keeps no notes.
+func Folder(profile string) string { return filepath.Join(profile, "agent", "notes") }
+
+// Leave durably notes a party's side of an offer. Call it before the offer or its acceptance leaves the process.
+func Leave(profile string, o *deal.Offer, party string) error {
+	if _, err := os.Stat(Folder(profile)); o.Kind != deal.KindDeal || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	path := filepath.Join(Folder(profile), o.Deal.String()+suffix)
+	data, err := json.Marshal(CommitmentOf(o.Deal, &o.Terms, party))
+	if err == nil {
+		err = plain.Replace(path, data)
+	}
+	if err != nil {
+		return fmt.Errorf("the profile's agent could not be told of the deal, so its limits would miss it: %w", err)
+	}
+	plain.GiveToFolderOwner(path)
+	return nil
+}
+
+// Take gives keep each note, and removes it once keep has succeeded. Calls may overlap.
+func Take(profile string, keep func(Commitment) error) error {
+	files, _ := os.ReadDir(Folder(profile)) // a folder that is gone has no notes
+	for _, f := range files {
+		if filepath.Ext(f.Name()) != suffix {
+			continue
+		}
+		path := filepath.Join(Folder(profile), f.Name())
+		data, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			continue // another call has kept it, or root's Leave has not returned
+		} else if err != nil {
+			return err
+		}
+		var c Commitment
+		if json.Unmarshal(data, &c) == nil { // like a damaged commitment, a damaged note must not stop every deal
+			if err := keep(c); err != nil {
+				return err
+			}
+		}
+		_ = os.Remove(path) // one that stays is kept again
+	}
+	return nil
+}
