@@ -77,8 +77,8 @@ The rest of the list is about words. Its most common cause was a page that intro
 | 35 | The entries for binding, mark, order, slip, lease, birth, cover, road, slot and escrow could be understood only by someone who knew them already. | They are rewritten. |
 | 36 | Four words in the members' sections had no word of the field beside them. The list of what a member needs left out block, share, quorum, round and chain key. | Both are mended. |
 | 37 | *Repeat* and *settlement* each have a second meaning that their entries did not mention. | The entries do. |
-| 38 | The limits do not link to the glossary, and use dealer, watch, taker, epoch, tag, slip, pin, scrub and pool with no introduction. Of the pages that were read, this is the hardest. | The glossary now has the words. The page itself is unchanged. |
-| 39 | These limits could not be followed even with the glossary: "A watch has no block confirmed", "Two offers with different terms under one key", "`find` lists what bears a member's tag", "`expired_offer` speaks for one key", "Beside 21 dead", "each such liar costs it", "losing seven", "With only 22 to 42 dealers", and the first of the faults that have no fix. | They are unchanged. |
+| 38 | The limits do not link to the glossary, and use dealer, watch, taker, epoch, tag, slip, pin, scrub and pool with no introduction. Of the pages that were read, this is the hardest. | The glossary now has the words, and the page links to it. The page is still a dense reference. |
+| 39 | These limits could not be followed even with the glossary: "A watch has no block confirmed", "Two offers with different terms under one key", "`find` lists what bears a member's tag", "`expired_offer` speaks for one key", "Beside 21 dead", "each such liar costs it", "losing seven", "With only 22 to 42 dealers", and the first of the faults that have no fix. | They are rewritten. |
 
 ### Seen on the way
 
