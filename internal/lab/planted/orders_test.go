@@ -94,7 +94,7 @@ var orderBugs = []orderBug{
 			"	} else if err != nil {\n if errors.Is(err, code.TooEarly) {\n" + lookUpPresentSlot + "}\n		return nil, refusal{err}\n	}\n	if err := p.requireList"},
 	}},
 	{"a later time is taken for a retirement", []edit{
-		{cardsFile, "retiredAt = start.Time()", "retiredAt = blockTime(b.header); if start.Time().After(retiredAt) { retiredAt = start.Time() }"},
+		{cardsFile, "retiredAt = start.Time()", "retiredAt = slices.MaxFunc([]time.Time{start.Time(), blockTime(b.header)}, time.Time.Compare)"},
 	}},
 	{"unknown_member is final", []edit{
 		{"client/order.go", "[]Code{code.Replayed,", "[]Code{code.UnknownMember, code.Replayed,"},
