@@ -31,13 +31,13 @@ func (bf *backfill) bundles(v *view, gaps []store.Gap) (all []*bundle) {
 	limit := min(bf.sources.fetcher.BundleSize(), remote.MaxBundleBytes)
 	open := make(map[sign.PublicKey]*bundle)
 	for _, gap := range gaps {
-		if len(gaps) < bundleFrom {
-			all = append(all, &bundle{gaps: []store.Gap{gap}})
-			continue
-		}
 		size := limit // so that a batch which is damaged or written off goes alone
 		if m, err := bf.store.Manifest(gap.Batch); err == nil && !bf.isWithin(v.WrittenOff, gap) {
 			size = m.ColumnSize()
+		}
+		if len(gaps) < bundleFrom {
+			all = append(all, &bundle{gaps: []store.Gap{gap}, bytes: size})
+			continue
 		}
 		var repairer sign.PublicKey
 		if mates := v.repairers(gap.Batch); len(mates) > 0 {

@@ -2,7 +2,7 @@
 // protocol packages to a disk, a network and a clock. Its state is divided among the types of parts.go.
 //
 // Every node keeps the one order (history.go), fetches the blocks (catchup.go,
-// lookout.go, pull.go) and columns (columns.go, suppliers.go, repair.go) that it lacks or that its disk has
+// lookout.go, pull.go, yielding.go) and columns (columns.go, suppliers.go, repair.go) that it lacks or that its disk has
 // damaged (damage.go, lost.go, watermark.go), and serves them to others (serve.go). It gets its keys
 // from package custody (seat.go), and while it sits as a dealer it has a term (term.go),
 // in which it acknowledges batches (deliver.go, spares.go), votes (vote.go, vouch.go,

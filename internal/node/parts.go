@@ -118,6 +118,7 @@ type follower struct {
 	extending sync.Mutex // held while the tip moves, and by those who need it still
 	queue     blockQueue
 	offers    offers
+	feeds     feeds
 	blockLost atomic.Bool // the last attempt to mend blocks came to one that no node sent
 }
 
@@ -139,6 +140,7 @@ type backfill struct {
 	accuser  *accuser
 
 	proof      proof
+	strain     strain // of this node as a dealer
 	owesSpares atomic.Bool
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
 	judged     wake.Signal                       // holes was replaced
