@@ -5,7 +5,7 @@
 On [the grid](whole-deals-on-the-grid.md#a-lost-site), `site_outage` cut off 16 pools and 5 gateways from second 20 to second 55. The ledger saved 18,900 of 20,000 deals a second while they were away, and 13,500 after they had returned.
 This entry reads that **one run**: the report, the metrics of four pools and three gateways, and CPU profiles of seconds 45 to 65. Only one of those pools had been cut off. Nodes' metrics are totals from the end of the run, so they do not say when a byte was sent.
 
-**In short, the returned pools fetched over 30 times what they had missed, their dealers did not get back to work, and the others had to pay for both.** That is [bug 1320](bugs/1320-a-returning-site-slows-saving.md), which is open.
+**In short, the returned pools fetched over 30 times what they had missed, their dealers did not get back to work, and the others had to pay for both.** That is [bug 1320](bugs/1320-a-returning-site-slows-saving.md), which is fixed in part. [Three of the design's five steps are built](#what-was-built).
 
 ## Where the time went
 
@@ -85,8 +85,8 @@ A return should cost the others one copy of what was missed, at a rate that they
 | Step | What changes | Expected gain | State |
 |---|---|---|---|
 | 1. Suppliers | The dealers of the next three seats give a pool its columns from their spares, under the pacer. A search asks them one at a time, after its pool and before a rebuild | 109 GB become about 5 | Built, with eight suppliers |
-| 2. One copy of the manifests | A standby that is behind takes blocks and manifests from the mate before it, as it does at the tip | 21 GB become 3 | Not built |
-| 3. A budget for the past | A dealer serves old columns and manifests from a budget of bytes, which shrinks while its own acks are slow. A pool's standbys fetch old columns only while their dealer signs in time. A vote or a draw that waits is exempt, and a floor keeps liars from stopping repair | The loop of part 2 cannot start | Not built |
+| 2. One copy of the manifests | A standby that is behind takes blocks and manifests from the mate before it, as it does at the tip | 21 GB become 3 | Built, as a tree and for 8 s |
+| 3. A budget for the past | A dealer serves old columns and manifests from a budget of bytes, which shrinks while its own acks are slow. A pool's standbys fetch old columns only while their dealer signs in time. A vote or a draw that waits is exempt, and a floor keeps liars from stopping repair | The loop of part 2 cannot start | Built, at the asker |
 | 4. The newest batch first | A dealer whose queue of public parts is older than a first trip takes the newest first. The old ones become gaps | It signs in time, so the spares end | Not built. Find first what holds the slots |
 | 5. Behind counts as away | A dealer that knows of a seal several blocks past its own tip says so, and the others pass over its turn as if it had no link. A liar can give up its turn already | The third row of part 3 becomes the second | Not built |
 
@@ -96,12 +96,12 @@ Having standbys wait for their dealer, which may use the spares, was the other w
 
 `TestAReturningPoolTakesInAboutWhatItMissed` counts the columns that come into a returning pool for each batch that it missed. Each cell is one run in simulated time, where work and bytes take no time.
 
-| Seats, and nodes in a pool | Today | With the patch | Time to be stocked, s |
+| Seats, and nodes in a pool | Before | With the patch | Time to be stocked, s |
 |---|---|---|---|
 | 7 and 2 | 3.0 | 1.4 | 3.6, and 3.9 with it |
 | 16 and 3 | 6.0 | 1.2 | 3.0, and 4.0 with it |
 
-Today's figure is exactly f + 1, which is 22 on the grid.
+The figure before is exactly f + 1, which is 22 on the grid.
 
 **It did not go in as it was,** because its costs were not measured. Where there are no spares, as after a wipe or a handover, it adds three round trips to each rebuild, which matters on long links.
 A lying standby can make three dealers decode for it, and take turns from dealers' own repairs. One dealer may also decode a pool's whole backlog.
@@ -109,6 +109,55 @@ A lying standby can make three dealers decode for it, and take turns from dealer
 
 A second patch, which was [written apart from this one](what-a-batch-waits-for.md), lets every dealer answer any standby from its spares. That spreads the work better, but has no limit on it.
 
-## The next run
+## What was built
 
-Run `site_outage` with the patch and without it. Record each second, on a returned dealer and on a healthy one, the stages' times and the bytes by method. Take a profile of blocking on the returned dealer in seconds 65 to 85, and log each round that times out, with its proposer.
+[The specification](../docs/spec/fetching.md#suppliers) has the rules. This is why they differ from the design.
+
+### Step 1. Suppliers
+
+- **Eight suppliers, and not the next three seats.** Only a dealer that acknowledged a batch has its spares, and the gateway holds up to 20 seats in reserve. So a node reads the certificate, and asks two of its suppliers that are in it. The eight are seven seats apart, so most are at other sites in either layout.
+- **The limit is a quarter of one core for all standbys,** in a queue of the pacer apart from dealers' repairs. A budget of bytes was weighed and dropped, since an honest burst would exceed it and turn into rebuilds, which cost 22 times more.
+- **No harm without spares.** A seat that acknowledged or sealed the batch asks no supplier, which covers most of a wipe. Nor does one ask for an earlier epoch. After eight misses only one search in 16 asks. In simulated time, 40 rebuilds in a row then take at most a quarter longer, with no more columns.
+
+The simulated pools now take in 1.2 to 1.7 columns for each that they missed (20 runs), where it was 3.0. With 16 seats and pools of three it is 1.5, where it was 6.0. It is over 1 because a dealer and its standby may each fetch one.
+
+### Step 3. A floor while the dealer is strained
+
+The design had the serving dealer keep the budget. But a fetcher takes a delay or a refusal as a reason to ask 22 others, so that would send more when things are slow. So the asker holds back, on its own dealer's word.
+A lying dealer can hold its standbys to 4 MiB of columns a second for one minute in ten. **On a fast link that is time which F3 did not allow before.** F3's own link, of 1.25 times the peak's growth, carries less than that floor beside the live traffic.
+
+### Step 2. Manifests from the pool
+
+Asking the mate first was not enough, since it is catching up too and refuses. So a standby waits for its mate's height. A chain of nine would spend most of the time filling, so the pool is a tree.
+A mate can lie about its height, so the spell ends after 8 s, whatever it gained. A wait of W costs W(1 + r), where r is the ledger's growth over the link's spare rate. F3 leaves 10 s + 2Tr for it after T seconds away, which covers 8 s from a backlog of 100,000 trades at the peak.
+A spell that goes on while it gains was weighed, and dropped because a liar could stretch it beyond that.
+
+## What each step gained
+
+These ran on an idle machine of 32 EPYC cores, the builds in turn. Every trade was saved, with no violation. Each figure is the worst p99 to the receipt in any 10 s, in ms.
+
+**Step 1 alone,** in `site_outage` at 3% with 128 nodes, ran once for each build.
+
+| Build | Worst p99 | Dealers' bytes sent for a deal | Standbys' µs for a deal | The machine's CPU, 3 to 8 s after the return |
+|---|---|---|---|---|
+| 5ec85734 | 2,993 | 123,856 | 2,499 | 91 to 98% |
+| With step 1 | 1,758 | 112,900 | 1,628 | 51 to 85% |
+
+That load is too light to set off steps 2 and 3. So a heavier one had the same sites, 16 dealers, 96 nodes, four gateways and 4,500 bare trades a second, with one site cut off from second 6 to second 41. All its nodes share one disk.
+
+| Build | Worst p99 | Longest mean time to sign at a healthy dealer, ms | Columns were whole after, s |
+|---|---|---|---|
+| Step 1 (a45f0161) | 4,513, 3,813, 3,859 | 37, 616, 404 | 10 to 14 |
+| Steps 1 to 3, with a strain that lasts 5 s | 1,612, 2,041, 1,969 | 192, 265, 184 | 12 to 17 |
+
+The host kept 174 s of CPU from the first run of step 1, and its load was late. These runs do not separate steps 2 and 3. Most is probably step 3, since those standbys were over 256 blocks behind, and ranges then still brought manifests with them. They no longer do during a spell.
+In two of the three runs, the slowest seconds came 4 to 7 s after the return, when the strain had lapsed and every pool was let loose. So it now lasts 30 s.
+
+For step 2, three healthy dealers sent 58 MB of blocks and manifests around the return of a pool of six, against 89 MB with step 1 alone. That is one run of each, on four crowded cores whose load was late throughout, so only the bytes say anything.
+
+## What is left
+
+- **The first three seconds of a return still have a p99 of about 3 s,** in the light load. The returned dealers were level within 3 s and signed in 10 ms, and only one sample of 46 saw a round above 0. But the returned gateways finished no batch from 1.5 s to 4 s after the return, and the slowest trades spent 0.7 s in retries. Their links are dialled again only every 3 s at worst. That cause is inferred.
+- So those runs show no gain to be had from steps 4 and 5, which are not built. The grid may.
+- A pool that missed a handover still rebuilds, because the spares are with the last committee. A test is expected to fail for that.
+- Nothing here has run on the grid. There, record each second the stages' times and the bytes by method, on a returned dealer and on a healthy one.

@@ -9,6 +9,7 @@
 **Cause.** The returned pools' standbys rebuilt each missed column from 22 others, though any acknowledger's spares give it, and each fetched its own manifests. Nothing rations that.
 Their machines were full, and their dealers signed too late to end the others' work on spares. Those dealers were also waited for as proposers. [The journal](../a-site-returns.md) has the figures, and says which links of this chain are only inferred.
 
-**Fix.** The journal has a design in five steps, of which the first is built.
+**Fix.** A pool takes its columns from a few dealers' spares. Its standbys take manifests from the pool for 8 s, and all its nodes fetch columns at a floor while their dealer signs late.
+A pool that missed a handover still rebuilds, and the fix has run only on one machine.
 
-**Test.** `TestAReturningPoolTakesInAboutWhatItMissed` failed before that step. It shows the needless columns, and not the slower saving, since work takes no simulated time. The bug stays open until the grid shows that saving holds.
+**Test.** `TestAReturningPoolTakesInAboutWhatItMissed` failed before, and `TestAPoolThatMissedAHandoverTakesInAboutWhatItMissed` is expected to fail. The limits are tested in `internal/node`, by `suppliers_test.go` and `yielding_test.go`.
