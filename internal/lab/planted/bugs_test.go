@@ -112,6 +112,7 @@ var bugs = []bug{
 
 	{"a trade's polynomial is a degree short", []edit{
 		{"internal/crypto/share/deal.go", "d.F.AtSeats(d.KeyShares)", "d.F[len(d.F)-1] = group.Scalar{}; d.F.AtSeats(d.KeyShares)"},
+		{"internal/crypto/share/deal.go", "d.F.AtSeats(keyShares)", "d.F[len(d.F)-1] = group.Scalar{}; d.F.AtSeats(keyShares)"}, // readers must agree
 	}, []string{"P10: too few dealers opened a trade"}},
 
 	{"a re-sharing is a degree short", []edit{
