@@ -277,6 +277,21 @@ func returnHalfOfAVoid(t *testing.T, firstLost uint64) {
 			t.Errorf("%s gives %d items, and none says that the void is whole", name, len(items))
 		}
 	}
+
+	o.stop()
+	o.watching.Keep = time.Millisecond
+	time.Sleep(10 * o.watching.Keep)
+	g.Trade(1, 100)
+	o.start()
+	contact.Address = o.address
+	late := office.New(g.member(2), contact).Watch(office.Cursor{Position: 3})
+	late.ReadExpired = true
+	told := func(h hearing) bool {
+		return slices.ContainsFunc(h.items, func(item *office.Item) bool { return item.Position == 2 && item.Ending() == 3 })
+	}
+	if h := hearUntil(t, late, told); !told(h) {
+		t.Errorf("once the proofs have expired, a watch gives %v and %v", h.positions(), h.err)
+	}
 }
 
 func TestAWatchLearnsThatAVoidIsWhole(t *testing.T) {

@@ -11,6 +11,6 @@ Neither the member's open watch nor a new one said so, and the deal seemed to st
 
 **Fix.** With a void that returns, or that lies in a written-off span, the office also sends the deal's other voids as returned. A watch gives such a void a second time if it has become whole since the first.
 
-**What is left.** A member that connects only after the proof of its own half has expired is not told.
+**What is left.** A member that connected only after the proof of its own half had expired was not told, until [1396](1396-an-expired-void-was-not-amended.md).
 
 **Tests.** `TestAWatchLearnsThatAVoidIsWholeWhenItsOtherHalfReturns`, both of whose cases failed without the fix, and `TestAFeedShowsAVoidAsWholeOnceItsOtherHalfHasReturned` for the agent.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
@@ -45,37 +46,52 @@ func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past
 	return gap, err
 }
 
-// gap returns the positions of all those trades, in order.
+// gap returns the positions of all those trades, in order. Among them is the member's own half of any void whose other half is such a trade.
 func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
-	positions, err := v.returnedBehind(optional(member), int64(cursor))
-	if err == nil && cursor < past.End {
-		var doubtful []int64
-		doubtful, err = v.ownWithin(member, past.WrittenOff, cursor)
-		positions = append(positions, doubtful...)
+	returned, err := v.returnedBehind(int64(cursor))
+	if err != nil {
+		return nil, err
 	}
+	trades, err := v.tradesAt(returned...)
+	if err != nil {
+		return nil, err
+	}
+	var positions, voids []int64
+	for _, t := range trades {
+		if t.author == optional(member) || t.counterparty == optional(member) {
+			positions = append(positions, t.position)
+		}
+		if t.kind == string(deal.KindVoid) {
+			voids = append(voids, t.position)
+		}
+	}
+	if cursor < past.End {
+		doubtful, err := v.ownWithin(member, past.WrittenOff, cursor)
+		if err != nil {
+			return nil, err
+		}
+		doubtfulVoids, err := v.ownWithin(allVoids, past.WrittenOff, cursor+1)
+		if err != nil {
+			return nil, err
+		}
+		positions, voids = append(positions, doubtful...), append(voids, doubtfulVoids...)
+	}
+	slices.Sort(voids)
+	fellows, err := v.fellowVoids(slices.Compact(voids), member, cursor)
+	positions = append(positions, fellows...)
 	slices.Sort(positions)
 	return slices.Compact(positions), err
 }
 
-// returnedBehind returns the positions of a member's trades, up to a cursor, that were posted once the books had reached it.
-func (v *view) returnedBehind(member optional, cursor int64) (own []int64, _ error) {
+// returnedBehind returns the positions of the trades, up to a cursor, that were posted once the books had reached it.
+func (v *view) returnedBehind(cursor int64) (positions []int64, _ error) {
 	comebacks, err := v.comebacks()
-	if err != nil {
-		return nil, err
-	}
-	var positions []int64
 	for _, c := range comebacks {
 		if c.position <= cursor && c.postedAt >= cursor {
 			positions = append(positions, c.position)
 		}
 	}
-	trades, err := v.tradesAt(positions...)
-	for _, t := range trades {
-		if t.author == member || t.counterparty == member {
-			own = append(own, t.position)
-		}
-	}
-	return own, err
+	return positions, err
 }
 
 // ownWithin returns the positions of a member's trades that lie in some spans, and before a cursor.
