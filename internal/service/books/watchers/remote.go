@@ -84,6 +84,7 @@ func (s *service) Missed(position uint64, _ *Reply[bool]) error {
 type remote struct {
 	client *rpc.Client
 	ended  atomic.Int64 // connections
+	trades atomic.Int64 // in the news, since adaptGarbage last looked
 }
 
 func call[T any](ctx context.Context, r *remote, method string, argument any) (none T, _ error) {
@@ -110,6 +111,7 @@ func (r *remote) Next(ctx context.Context, after uint64) (*News, error) {
 	if err != nil { // it fails only when the office does, which says why in its own log
 		return nil, errPoolEnded
 	}
+	r.trades.Add(int64(len(news.Entries)))
 	return news, nil
 }
 

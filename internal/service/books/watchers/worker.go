@@ -12,7 +12,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +30,6 @@ const (
 	callsFile, handsFile = 3, 4
 	// handTimeout is how long a worker may take no connection before it is ended.
 	handTimeout = 30 * time.Second
-	// workerGarbage is the garbage that a worker keeps, as a percentage of its heap. That heap is nearly all idle connections.
-	workerGarbage = 15
 )
 
 // A worker is the pool's end of one.
@@ -109,7 +106,6 @@ func RunIfWorkerWith(wrap func(net.Conn) net.Conn) {
 		return
 	}
 	go adaptThreads()
-	debug.SetGCPercent(workerGarbage)
 	daemon.RelaxTimers()
 	err := daemon.Main(context.Background(), func(ctx context.Context, _ string, o daemon.Options) error {
 		return work(ctx, wrap, slog.New(slog.NewJSONHandler(o.Log, nil)))
@@ -131,6 +127,7 @@ func work(ctx context.Context, wrap func(net.Conn) net.Conn, log *slog.Logger) e
 		return err
 	}
 	source := &remote{client: rpc.NewClient(calls)}
+	go adaptGarbage(&source.trades)
 	settings, err := call[Settings](ctx, source, "Settings", 0)
 	if err != nil {
 		return err
