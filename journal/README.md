@@ -212,6 +212,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [office](office.md) | An inbox of pointers, the SQL drivers' cost to a node, indexes that slowed with age, and a month of ten million deals. |
 | [the-office-pushes](the-office-pushes.md) | The office's side of the push: one cursor, files that mend themselves, several processes, and what a watcher costs. |
 | [an-office-at-the-crest](an-office-at-the-crest.md) | Where an office's time went at 20,000 deals a second, its floor, and what would hold 30,000. |
+| [an-office-on-eight-cores](an-office-on-eight-cores.md) | A sixth less CPU for each deal, rounds that do not wait for each other, and the commit that set an office's p99. |
 | [slow-offices](slow-offices.md) | Why members no longer go round the offices when all are behind, and what an idle watcher takes. |
 | [a-deal-in-its-members](a-deal-in-its-members.md) | Where the CPU of a deal's two parties goes, what each change saved, and what a gateway needs for its members. |
 | [watching-the-inbox](watching-the-inbox.md) | The member's side of the push: its proof, which old committees to believe, ended deals, and failing over. |
