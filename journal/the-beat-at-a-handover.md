@@ -3,7 +3,7 @@
 ## The problem
 
 On [the grid](what-a-batch-waits-for.md), every stage of a batch took twice as long for 18 s after a handover, and nobody knew why. On one machine, `crest` had a worst p99 of 1.2 to 1.7 s against a limit of 1 s.
-The suspects were cold links and tables, erasing, standbys' rebuilds, reads through the vault, members' new tables and long waits before a retry. **The trace points at none of these first, but at the gateways' beat and the pace of blocks.**
+The suspects were cold links and tables, erasing, standbys' rebuilds, reads through the vault, members' new tables and long waits before a retry. The trace found two faults elsewhere, in the gateways' beat and in the pace of blocks. **Both are fixed, and one machine still misses its limit, at 1.3 to 1.6 s.**
 
 ## The grid's twenty seconds
 
@@ -46,20 +46,33 @@ The round is called at second 25. This is the middle one of three runs before an
 | 36 | Rekeys | 899, 1,216 | 400 | 183, 414 | 16, 4, 7 |
 | 39 | The handover is long over | 892, 1,261 | 400 | 168, 402 | 16, 5, 7 |
 
-CPU is short for about two seconds. The rest is waiting, with a fifth of the machine idle, and it has two causes.
+CPU is short in the first seconds of the draw, and again just after the closing. The rest is waiting, with a fifth of the machine idle, and it seemed to have two causes.
 
 1. **Blocks of notes put the blocks of trades out of step,** which is [bug 1361](bugs/1361-blocks-of-notes-held-up-trades.md).
-2. **The burst doubles the beat, and it stays doubled.** The longest beat saves the nodes only one or two cores of 16.
+2. **The burst doubles the beat, and it stays doubled.** In calm, the longest beat saves the nodes only one or two cores of 16. So I guessed that the middle one would do, and that was wrong.
 
 The builds ran in turn, three times each. Every deal was saved, with no violation.
 
 | Change | Worst p99 before, ms | After | To hearing: before | After |
 |---|---|---|---|---|
 | Notes share the blocks of trades | 3,935\*, 1,693, 1,643 | 1,575, 1,289, 1,627 | 5,788\*, 2,634, 2,253 | 2,591, 1,802, 2,121 |
+| With that, a busy machine goes to 400 ms only for a queue of 250 ms, and not of 100. **Not kept** | 5,081\*, 1,597, 1,605 | 4,045\*, **3,700**, 3,677\* | 6,749\*, 2,421, 2,734 | 5,075\*, 4,967, 5,836\* |
 
-\* The host kept 64 s of CPU from this run, and 2 to 17 s from the others.
+\* The host kept 60 to 167 s of CPU from each of these runs, and 2 to 17 s from the others.
 
 In seconds 34 to 41, the first change took the wait for a block from about 360 ms to about 190, and the median from about 880 to 700. Its two halves were not timed apart.
+The two rows ran on different machines, and 1,597 and 1,605 are close to the earlier build's 1,643 and 1,693. So the gain in the worst p99 is small, and the clear one is in the seconds after it.
+
+[The second change](prototypes/middle-beat-on-a-busy-machine.patch) lost in its one run on a quiet host, and won nothing in the others. The beat was back at 200 ms just as the members learnt the committee. The nodes then took 20 to 22 cores, and left the clients 4 or 5 where they wanted 7.
+**The one or two cores that the longest beat saves are those that the clients need.**
+
+## What stands in the way
+
+- The worst p99 of one machine comes from the three seconds after the closing. In every run, the slowest 1% spent 0.4 s or more between their first call and their last.
+- In all six runs that were over 3 s, that was 1.3 to 2.9 s, and 0.8 to 1.1 s more passed from the block's date to the receipt. A batch's stages took only 0.4 to 0.7 s meanwhile, and the load was late too.
+  So the time probably went in the load's process, where some 2,000 members each verify the new committee. That process was not profiled.
+- At a beat of 400 ms the p99 is about 1 s even without a handover. So this machine can meet the limit only if 64 dealers cost less in calm.
+- A trade that the closing catches makes two saves in a row. On the grid it can be within 1 s only once a save takes under half of that, or epochs overlap.
 
 ## What was not built
 
