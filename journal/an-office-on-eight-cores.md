@@ -75,7 +75,7 @@ A stream that is behind has up to 256 entries ready, and Go shared the cores eve
 | Finding each entry's watchers | 8% |
 | Decoding all the news | 6% |
 
-I had expected the decoding to matter, and it does only through its garbage. A worker kept 15% of its heap in garbage. It now keeps 50% while the news has over 4,000 trades a second, which took a push from **94, 92 and 123 µs to 79, 76 and 90.** That costs a busy worker up to 4 KB for each watcher.
+I had expected the decoding to matter, and it does only through its garbage. A worker kept 15% of its heap in garbage. It now keeps 50% while the news has over 4,000 trades a second, which took a push from **94, 92 and 123 µs to 79, 76 and 90.** That costs a busy worker about 5 KB for each watcher, by arithmetic.
 
 Sending each worker only its own members' entries would save perhaps a fifth more. It was not built, since a member who joins between the filtering of some news and its arrival would miss a deal, unless joining waited for that news.
 
