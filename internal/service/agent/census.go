@@ -163,14 +163,19 @@ func (a *Agent) countListed(ctx context.Context, p office.Period) (asOf uint64, 
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	var listed []commitment
+	now, _ := a.member.Clock() // the deadline of each, so that an honest office calls a false one lapsed whatever its ID says
 	err := a.withOffice(ctx, func(o *office.Client) (err error) {
 		if p.Member, err = a.member.Name(ctx); err != nil {
 			return err
 		}
 		summary, err := o.Items(ctx, p, func(s *office.Share) error {
+			length := s.DeliveryEnd.Sub(s.DeliveryStart)
+			if length <= 0 || length > deal.MaxDelivery || !s.DeliveryStart.Before(p.To) || !s.DeliveryEnd.After(p.From) {
+				return client.ErrMalformed.Errorf("the office lists a delivery that cannot be in the period")
+			}
 			listed = append(listed, commitment{
 				Deal: s.Deal, Sells: s.Side == office.Sold, Wh: min(uint64(s.SignedWh), mostListedWh),
-				Start: s.DeliveryStart, End: s.DeliveryEnd, Deadline: s.Deal.Expires(),
+				Start: s.DeliveryStart, End: s.DeliveryEnd, Deadline: now, Listed: true,
 			})
 			return nil
 		})

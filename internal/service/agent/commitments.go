@@ -100,12 +100,13 @@ func (s *commitments) count() int {
 	return len(s.held)
 }
 
+// has reports whether a deal counts on more than an office's word.
 func (s *commitments) has(id deal.ID) bool {
 	defer s.writing.lock(id.String())()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, has := s.held[id]
-	return has
+	held, has := s.held[id]
+	return has && !held.Listed
 }
 
 // add records a commitment, unless that would pass the limit. It then also returns those that stand in the way.
@@ -126,9 +127,9 @@ func (s *commitments) add(c commitment, limit int64) (rivals []commitment, err e
 func (s *commitments) include(c commitment) error {
 	defer s.writing.lock(c.Deal.String())()
 	s.mu.Lock()
-	_, has := s.held[c.Deal]
+	held, has := s.held[c.Deal]
 	s.mu.Unlock()
-	if has {
+	if has && (c.Listed || !held.Listed) {
 		return nil
 	}
 	if err := s.replace(fingerprint(c.Deal), c); err != nil {
@@ -143,11 +144,11 @@ func (s *commitments) include(c commitment) error {
 func (s *commitments) reserve(c commitment, limit int64) (isNew bool, rivals []commitment, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, has := s.held[c.Deal]; has {
+	if held, has := s.held[c.Deal]; has && !held.Listed {
 		return false, nil, nil
 	}
 	for _, other := range s.held {
-		if c.sharesQuarterWith(other) {
+		if other.Deal != c.Deal && c.sharesQuarterWith(other) {
 			rivals = append(rivals, other)
 		}
 	}

@@ -23,11 +23,12 @@ type Commitment struct {
 	Start    time.Time `json:"start"`
 	End      time.Time `json:"end"`
 	Deadline time.Time `json:"deadline"`
+	Listed   bool      `json:"listed,omitempty"` // it is only an office's word
 }
 
 // CommitmentOf returns what a deal commits one of its parties to.
 func CommitmentOf(id deal.ID, t *deal.Terms, party string) Commitment {
-	return Commitment{id, t.Seller == party, t.AmountWh, t.Start, t.End, t.Expires}
+	return Commitment{Deal: id, Sells: t.Seller == party, Wh: t.AmountWh, Start: t.Start, End: t.End, Deadline: t.Expires}
 }
 
 const suffix = ".note"
