@@ -63,13 +63,13 @@ The builds ran in turn, three times each. Every deal was saved, with no violatio
 In seconds 34 to 41, the first change took the wait for a block from about 360 ms to about 190, and the median from about 880 to 700. Its two halves were not timed apart.
 The two rows ran on different machines, and 1,597 and 1,605 are close to the earlier build's 1,643 and 1,693. So the gain in the worst p99 is small, and the clear one is in the seconds after it.
 
-[The second change](prototypes/middle-beat-on-a-busy-machine.patch) lost in its one run on a quiet host, and won nothing in the others. The beat was back at 200 ms just as the members learnt the committee. The nodes then took 20 to 22 cores, and left the clients 4 or 5 where they wanted 7.
+[The second change](prototypes/middle-beat-on-a-busy-machine.patch) lost in its one run on a quiet host, and the others say more about their host. The beat was back at 200 ms just as the members learnt the committee. The nodes then took 20 to 22 cores, and left the clients 4 or 5 where they wanted 7.
 **The one or two cores that the longest beat saves are those that the clients need.**
 
 ## What stands in the way
 
 - The worst p99 of one machine comes from the three seconds after the closing. In every run, the slowest 1% spent 0.4 s or more between their first call and their last.
-- In all six runs that were over 3 s, that was 1.3 to 2.9 s, and 0.8 to 1.1 s more passed from the block's date to the receipt. A batch's stages took only 0.4 to 0.7 s meanwhile, and the load was late too.
+- In all five runs that were over 3 s, that was 1.3 to 2.9 s, and 0.8 to 1.1 s more passed from the block's date to the receipt. A batch's stages took only 0.4 to 0.7 s meanwhile, and the load was late too.
   So the time probably went in the load's process, where some 2,000 members each verify the new committee. That process was not profiled.
 - At a beat of 400 ms the p99 is about 1 s even without a handover. So this machine can meet the limit only if 64 dealers cost less in calm.
 - A trade that the closing catches makes two saves in a row. On the grid it can be within 1 s only once a save takes under half of that, or epochs overlap.
