@@ -27,7 +27,7 @@ func Run(name, description string, grammar any) int {
 	defer stop()
 
 	parser := kong.Must(grammar, append(decimalIntegers(), kong.Name(name), kong.Description(description),
-		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}))...)
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Help(printHelp))...)
 	command, err := parse(parser, os.Args[1:])
 	if err != nil {
 		help := name
