@@ -16,7 +16,7 @@ const (
 // So trials grow rarer as an absence goes on, and twice as rare with each silence that follows soon after the last.
 type absence struct {
 	home     *Gateway      // or nil
-	gap      time.Duration // between two trials, if it is over leastAway; it retry.Sleep the absence
+	gap      time.Duration // between two trials, if it is over leastAway; it outlasts the absence
 	lastCall time.Time     // when home was left or last tried
 	returnAt time.Time     // when it is due a trial
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // A detour is the one gateway, besides its own, to which a member that is being shed sends its calls of one duty.
-// It belongs to the member, so it retry.Sleep a call that times out there.
+// It belongs to the member, so it outlasts a call that times out there.
 //
 // Moving it costs a token. But a member cannot tell liars from a ledger that is full, so one that is starved moves it
 // from gateway to gateway for nothing, and stops returning to its own in exchange. It so asks all of them, one at a time.
