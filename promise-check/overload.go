@@ -24,13 +24,7 @@ func (p *play) overload() {
 	crawl := func(eachSecond func()) (saved uint64) {
 		before, _ := p.load.reached()
 		for range 2 {
-			for range seconds / 2 {
-				eachSecond()
-				pause(slowed)
-				time.Sleep(950 * time.Millisecond)
-				resume(slowed)
-				time.Sleep(50 * time.Millisecond)
-			}
+			throttle(slowed, seconds/2, eachSecond)
 			after, _ := p.load.reached()
 			p.record.saw("saving while slowed", "P49", unless(after-before > saved, "nothing was saved in %d s", seconds/2))
 			saved = after - before
@@ -84,6 +78,34 @@ func (p *play) overload() {
 	p.record.saw("saving under overload", "P49", unless(5*saved >= 4*capacity, "%d trades were saved, of a capacity of %d", saved, capacity))
 	p.record.end(e, nil)
 	b.undo()
+}
+
+// throttle lets the processes run for only the last twentieth of each of so many seconds. A shell keeps the time: this process
+// plays thousands of members, and would wake later, and so give the nodes more time, the more trades it had in flight (bug 1331).
+func throttle(ps []process, seconds int, eachSecond func()) {
+	const script = `set -e; seconds=$1; shift
+		for _ in $(seq $seconds); do kill -STOP "$@"; sleep 0.95; kill -CONT "$@"; sleep 0.05; done`
+	args := []any{"-c", script, "throttle", seconds}
+	for _, p := range ps {
+		pid := p.pid()
+		if pid == 0 {
+			fatal("%s is down, and cannot be slowed", p.Name)
+		}
+		args = append(args, pid)
+	}
+	var shell sync.WaitGroup
+	began := time.Now()
+	shell.Go(func() { must(command(context.Background(), nil, "sh", args...)) })
+	shell.Go(func() {
+		if !await(time.Duration(seconds)*time.Second, func() bool { return ps[0].paused() && ps[len(ps)-1].paused() }) {
+			fatal("%s were not slowed", names(ps))
+		}
+	})
+	for second := range seconds {
+		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
+		eachSecond()
+	}
+	shell.Wait()
 }
 
 var shedMetric = regexp.MustCompile(`(?m)^sealed_gateway_calls_total\{code="overloaded",method="Submit"\} (\S+)`)

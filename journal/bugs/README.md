@@ -672,6 +672,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [281](281-a-draft-without-its-suffix.md) | A crash left a draft of the index that no test knew | fixed |
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
 | [1330](1330-the-check-began-a-deadline-in-its-own-queue.md) | The promise check began a call's deadline in its own queue | fixed |
+| [1331](1331-the-checks-overload-kept-bad-time.md) | The promise check gave slowed nodes more time when it was busy | fixed |
 
 ## Not yet sorted
 
