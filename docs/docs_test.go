@@ -153,6 +153,9 @@ func TestTheGuidesGiveTheWholeRule(t *testing.T) {
 		{"docs/operators.md", "A node dials a gateway only to post a [reset]"},
 		{"docs/operators.md", "no longer lists the old node"},
 		{"docs/runbook.md", "no longer lists the old node"},
+		{"docs/runbook.md", "- **Every audit key that the ledger has had.**"},
+		{"docs/runbook.md", "- **The deposit,**"},
+		{"docs/runbook.md", "only [salvage](salvage.md) can recover the trades"},
 	} {
 		if !strings.Contains(documents[rule.document], rule.says) {
 			t.Errorf("%s does not say %q", rule.document, rule.says)

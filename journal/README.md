@@ -223,7 +223,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [agent](agent.md) | HTTP for any language: a queue above the outbox, draining 40,000 of them, and fitting a controller. |
 | [a-controllers-limits](a-controllers-limits.md) | Limits over all of a member's open offers, an offer's fate, and a key that changes under a running agent. |
 | [documents](documents.md) | Bringing the manual from 91,000 words to 51,000, and where each kind of fact went. |
-| [newcomers](newcomers.md) | What a model that had never seen the project stumbled on in the manual, and what was done about each stumble. |
+| [newcomers](newcomers.md) | What two models that had never seen the project stumbled on in the manual, and what was done about each stumble. |
 | [consortium](consortium.md) | Replacing the authority's keys so that retired ones fool nobody, and adding, moving and retiring nodes. |
 | [releases](releases.md) | Taking Pebble and Sentry out of the SDK, and how the packages are made and tried. |
 | [testing-billing-rosters-anchors](testing-billing-rosters-anchors.md) | What an independent tester broke in those three, and what held. |

@@ -83,5 +83,54 @@ The rest of the list is about words. Its most common cause was a page that intro
 ### Seen on the way
 
 - [What to buy](../docs/hardware.md) said that whole deals had not been run at the busy rate, and the README gave that run's figures. The page now links to the run.
-- The usage line of `sealed statement` shows `--profile` and `--books` as if both were required, and that of `sealed deal offer` does the same with `--sell` and `--buy`. They are unchanged.
-- `sealed audit` prints `handovers 1` for a ledger that is still in its first round. That was not looked into.
+- The usage line of `sealed statement` shows `--profile` and `--books` as if both were required, and that of `sealed deal offer` does the same with `--sell` and `--buy`. They were mended later, as stumble 44 below.
+- `sealed audit` prints `handovers 1` for a ledger that is still in its first round. It is stumble 45 below.
+
+## The second reader
+
+This reader was a model too, and had not seen the project. It read the manual after the first reader's changes, and read no Go or TypeScript source, no journal and no glossary until it had been through the pages below. It did look at the Makefile's target for a release.
+
+At 5b42bab3, outside the checkout, it did these things:
+
+- It cloned a local git URL and installed both programs. It built a release for amd64 from that clone, checked the sums, and unpacked the Debian package and the archive. It did not run `apt install`, the systemd units or the demo.
+- It ran the README's example, the tutorial and the three first pages, each as one script, once with the clone's programs and once with the package's. It also ran the installing page's programs in Go and in TypeScript.
+- It read the limits, the known issues, billing, the agent, the clients' and the operators' guides, salvage, the runbook and the changelog's upgrade steps.
+- With the package's programs, it ran the commands of the operators' guide, the clients' guide and billing. It ran none of the runbook, of salvage or of an upgrade.
+
+The runs with the package, and those of the two programs, came after it had opened the source for stumbles 44 and 45, and this entry.
+
+**Every command of the five first pages and of both SDK examples worked at the first try,** and the reader met hardly a word there that had not been introduced. The reference pages were another matter. Their worst faults were not words, but passages that newer features had outdated, and examples that exit with 0 and show nothing. No test sees either.
+
+### Wrong, or not possible to follow
+
+| | Stumble | What was done |
+|---|---|---|
+| 40 | The runbook said that every trade is gone if 43 dealers lose their disks, though salvage recovers them. Its list of backups lacked the deposit, the audit keys and the office's database. | Both are mended ([bug 1440](bugs/1440-the-runbook-did-not-know-of-salvage.md)). |
+| 41 | The runbook said three times that 22 dealers "open every trade", and the README says that they also need the audit key. | The runbook says what they get, and links to the threat model. |
+| 42 | Billing's example of meter readings printed "These readings cover no deal", because the section before it had cancelled the only deal. The test of the guides passed, since the command exits with 0. | The two sections have changed places, and the example now lowers the deal to 30,000 Wh. |
+| 43 | Four commands in the clients' guide and in billing failed with `controller: command not found`. A release does not have that program, and only a parenthesis hinted at how to build it. | Both pages say so before it is needed, or right after. |
+| 44 | Four usage lines showed flags that exclude each other as if both were required: those of `statement`, `deal offer`, `genesis check` and `operator open-deposit`. | They show a choice, such as `(--sell \| --buy)`. The help works that out from the flags, so a new pair needs no step. |
+| 45 | `sealed audit` printed `handovers 1` in the first round. The number is the epoch, so it counts the founding and every renewal. | The line says so. Printing one less, or calling it `epochs`, would have changed what scripts read, and disagreed with the JSON. |
+| 46 | The clients' guide offered `sealed dev up` as another way to start, but its commands name members and folders that this does not make. Billing said only that its commands "follow clients.md". | Each page says what to run first, and the clients' guide says what to put in place of each name. |
+| 47 | The runbook's upgrade spoke of "this build" without naming it, and did not lead to the changelog's steps before and after, such as setting an audit key. | It names the release, and links to those steps. |
+| 48 | The agent's first commands read the token with no word of waiting for the agent to write it. Two links, from the agent to a member's upgrade and from the runbook to written-off trades, led to the wrong place. | All three are mended. |
+
+### Sentences that could not be understood
+
+| | Page | Stumble | What was done |
+|---|---|---|---|
+| 49 | Known issues | It gave no figures or link to the glossary. "Has its late offer", "serves reads with 21", "do not share one provider", "can cost an exit", "until the waits have grown", "look-ups also mark its orders", "streams can end as `unavailable`. Allow longer" and "each liar past the third can hold a roster" said too little, and *volume* had two meanings. This was the hardest page. | It has an introduction, and those lines are rewritten, most of them from their bugs' entries. |
+| 50 | Limits | "Keeps the watches that it has", "keep deliveries by the deal's ID", "a stranger's copy of a tag", "unless one is of the history's last block", "pinned no later", "so do 22 honest dealers" and "right clocks beside liars". *Key* meant both kinds in one sentence. | They are rewritten. |
+| 51 | Billing | "Former members cannot", after a sentence with two verbs. "An offer that has a replaced key", "takes grants", a database that "goes back", "the member's own half", "when the maker's own clock does", "they leave it over 8 s" and "the highest revision counts". It gave no reason for `="007"`, and used *void*, `repeats` and `ended_by` before explaining them. | They are rewritten. |
+| 52 | The agent | The paragraph on accepting an offer twice held four cases in three sentences. "Has the ledger date it", "that there is none is the office's word", "with those", "all agents together drain" and "reading 3" were unclear, and *ticket* was not introduced. | The four cases are a table, and each row was tried on a running agent. The rest is rewritten. |
+| 53 | Clients | "`find` tries every commitment", "add no hedges", "all must agree", "has won the race", "hold a receipt against", "unless it needs your word", "a quorum denies", "your token", "save that error's draft" and "pass one that no grant covers". *Binds*, *tag* and *shard* were not introduced, nor the reason for a bare `grep`. | They are rewritten or introduced. |
+| 54 | Operators | It used *genesis*, *grant*, *card*, *seat*, *vault key*, *roster*, *anchor*, *column*, *heir* and *enact* with no introduction, and did not say what the audit key is for. "Hand out no other roster", "use up its number", "correct a wrong card by removing it", "needs that copy" and "lie beside the name in `key`" could not be followed. | They are introduced or rewritten. Removing a wrong card and admitting the right one was tried. |
+| 55 | Salvage | It did not say what the vault key, the deposit, a part, a pool, a dealing or the mark is. "The last two steps also leave a ledger" read as the opposite of its meaning, and so could "a false folder". | They are introduced or rewritten. |
+| 56 | Runbook | Its later sections were notes: "follow `from`", the phases of a handover, "name a `--ledger-time`", "allowing 2 withdraws it", "wait longer for a round", and a section on clocks that did not say when it applies. *Column* and *escrow* were not introduced. | They are rewritten. |
+| 57 | README and first pages | The inbox's line has an unexplained number, ID and time, and `statement` prints two lines that the README does not show. On the operator's page, `submit` prints a `--ref` and the audit counts "certificates". "The package makes the users" could mean people. | Each has a sentence. |
+
+### Left as it was
+
+- The changelog's upgrade steps could be followed. They use *deposit* and *winner* without explaining them, and give no reason for `collect_votes` until a later section.
+- `sealed --version` said `commit unknown` for the clone's programs and for the release's. The machine's Go had `-buildvcs=false` in `GOFLAGS`, and `tools/dist` does not override that.
+- The limits and the known issues are still dense, and a reader needs the glossary beside them.

@@ -653,6 +653,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [166](166-a-replaced-dealer-was-stopped-too-soon.md) | The guides had a replaced node stopped while it held a new seat | fixed |
 | [351](351-the-image-trusts-no-certificate.md) | The image trusted no certificate | fixed |
 | [713](713-a-command-of-the-runbook-lacked-its-id.md) | The runbook's `sealed read --receipt FILE` exited 2 | fixed |
+| [1440](1440-the-runbook-did-not-know-of-salvage.md) | The runbook gave trades up that salvage can recover, and left salvage's files out of the backups | fixed |
 
 ## Tests and the lab
 
