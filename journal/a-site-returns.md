@@ -155,6 +155,15 @@ In two of the three runs, the slowest seconds came 4 to 7 s after the return, wh
 
 For step 2, three healthy dealers sent 58 MB of blocks and manifests around the return of a pool of six, against 89 MB with step 1 alone. That is one run of each, on four crowded cores whose load was late throughout, so only the bytes say anything.
 
+**The whole change,** at ffda1ad8, ran three times in each load, with no older build beside it. From the second pair on, the host kept a quarter or more of the CPU, so only the first pair measures the ledger. No run that ended found a violation.
+
+| Load | First run | Second | Third |
+|---|---|---|---|
+| `site_outage` at 3% | 1,728, and 2,371 to hearing | Stopped unfinished after 145 s | 8,687, with the load 5 s late |
+| The heavier one | 1,500 | 2% unsaved, with the load 32 s late | 15,130, with the load 12 s late |
+
+So `site_outage` has met its 2 s in two quiet runs, one with step 1 alone. The longer strain has one quiet run.
+
 ## What is left
 
 - **The first three seconds of a return still have a p99 of about 3 s,** in the light load. The returned dealers were level within 3 s and signed in 10 ms, and only one sample of 46 saw a round above 0. But the returned gateways finished no batch from 1.5 s to 4 s after the return, and the slowest trades spent 0.7 s in retries. Their links are dialled again only every 3 s at worst. That cause is inferred.
