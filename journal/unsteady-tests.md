@@ -168,3 +168,13 @@ For the forged refusal we guessed that the member backs off after one guess's fa
 **Not explained.** `TestTheOfficeDisclosesAHiddenTradeToItsAuthorAlone` once met an EOF from the office, on starved cores. It then passed 220 times. By reading, the office closes a call unanswered only if the caller takes over 10 s for its handshake and request, which would fit.
 
 **Go's own timeout** counts the time for which a test in the idle lane is starved. On a machine that had other work too, `lab/sim` took 20 of its 30 minutes there, so the lane's long targets now get an hour.
+
+## A planted bug that lost its readers
+
+**The problem.** The planted bug "a trade's polynomial is a degree short" still applied and compiled, but the lab no longer reported that too few dealers had opened a trade. Its patch changes `Dealing.evaluate`, which authors and readers had shared. Since 2767f40c readers evaluate a dealing in their own loop, so they called every trade malformed, and the attack on secrecy failed its own control.
+
+**How it was found.** A check of types passed the patch, as in the case above. We then listed the files that patches name and that had changed, read those changes, and ran the two bugs whose code had been rewritten. One of them failed. So a rewrite of code that a patch names calls for a run of that bug, and compiling it is not enough.
+
+**The cure.** The patch changes both loops, and demands the same violation as before. The lab then opened 762 trades with two dealers' key shares.
+
+**Another bet on a tail.** `TestAReturningPoolTakesInAboutWhatItMissed` allows 2 columns for each that a pool missed. Twenty runs gave from 1.1 to 1.6.
