@@ -11,3 +11,6 @@
 **Fix.** The scene's name is read without the lock. The deadline and the watchdog's limit are as they were, and the system is unchanged.
 
 **Test.** `TestACallBeginsWhileTheRecordIsBeingWritten`, which `make test-promises` runs.
+
+**Second reader.** A model that did not write the change found the rule as strict as before. The deadline, the watchdog and its wait for slack are untouched, and still start before the call.
+An event's start is still read just before its call, and no longer after a wait, so no measured delay got shorter. The judge reads an event's scene only to choose the name under which it reports a rule.
