@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/office"
 )
@@ -116,15 +117,20 @@ func (a *Agent) keepCounting(ctx context.Context) {
 		if time.Since(began) > mostCensusPause {
 			pause = leastCensusPause
 		}
-		select {
-		case <-time.After(pause + random.Duration(pause)):
-		case <-a.census.wanted:
-			select {
-			case <-time.After(leastCensusPause - time.Since(began)):
-			case <-ctx.Done():
-			}
-		case <-ctx.Done():
-		}
+		a.census.rest(ctx, began, pause+random.Duration(pause))
+	}
+}
+
+// rest waits out the pause after an attempt that began at some time, unless a deal wants another.
+// An old failure says nothing of the office, so it is forgotten, and the next deal waits for an answer again.
+func (s *census) rest(ctx context.Context, began time.Time, pause time.Duration) {
+	forget := time.AfterFunc(censusPatience, func() { s.note(func() { s.failure = nil }) })
+	defer forget.Stop()
+	select {
+	case <-time.After(pause):
+	case <-s.wanted:
+		retry.Sleep(ctx, leastCensusPause-time.Since(began))
+	case <-ctx.Done():
 	}
 }
 
