@@ -148,6 +148,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [check-of-version-2](check-of-version-2.md) | The whole promise check on version 2, its market, lying sources of pieces, and why a planted bug had become harmless. |
 | [check-of-version-4](check-of-version-4.md) | Part of the promise check on version 4, and its new rules for watches, a lost site, the audit key and salvage. |
 | [striking-the-late-changes](striking-the-late-changes.md) | Faults on real processes for the archiver's planner, short receipts, watchers, the lease and three fixes: what held, and one attempt that showed nothing. |
+| [testing-the-last-changes](testing-the-last-changes.md) | Faults aimed at the last commits, two bugs in the agent's count of deals, and a second reading of the tests that changed. |
 | [check-before-the-last](check-before-the-last.md) | The scenes that version 4 had not met, rules for adjustments and final errors, and a run for four sites on separate machines. |
 | [check-on-separate-machines](check-on-separate-machines.md) | Version 2 under true losses of power, partitions, a lost archive and liars, on twelve VMs. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |
