@@ -1,7 +1,7 @@
 # The check before the last
 
 A model that had written none of the system ran [the promise check](../promise-check/README.md) on scenes that [had not met version 4](check-of-version-4.md), and made it ready for the final code.
-**No rule about safety broke. Three about time did, and P56 is not explained.** This is not a whole check, and none of it is of the final code.
+**No rule about safety broke. Three about time did, and P56 is not fixed.** This is not a whole check, and none of it is of the final code.
 
 ## The runs
 
@@ -26,7 +26,7 @@ So those runs show nothing either way. Run 7, which saved 95%, is the only one w
 
 **P56, in `archives-away` of run 6: in five windows of six, over 1% of the trades took over 2 s.** The worst had 279 of 894, and the slowest trade took 5.3 s. The median was 0.1 s until the archives went, and 0.3 to 2.1 s for the next 35 s, which had two handovers.
 A handover in the next scene delayed no trade by 2 s, so crowded cores alone are an unlikely cause. Nodes logged that the scrub had found damage, and that they could not make lost files again. Such repairs may have taken the cores, but no profile was taken.
-[The check of 2cf393d](check-of-2cf393d.md) broke P56 in the same scene. **It is not fixed.**
+[The check of 2cf393d](check-of-2cf393d.md) broke P56 in the same scene. **It is not fixed.** It was later traced as [bug 1460](bugs/1460-archives-bursts-fill-shared-cores.md), and the scrub had no part in it.
 
 ## What the check lacked
 

@@ -734,3 +734,4 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1396](1396-an-expired-void-was-not-amended.md) | A member whose own void's proof had expired was not told that the other half had returned | fixed |
 | [1420](1420-the-agent-believed-an-offices-list.md) | One false list from an office crashed an agent, or undid its limits | fixed |
 | [1421](1421-an-old-outage-let-a-deal-pass-the-limit.md) | An outage of the office that was over still let a deal pass the agent's limit | fixed |
+| [1460](1460-archives-bursts-fill-shared-cores.md) | Where nodes share cores, archives that go or return delay saves | open |
