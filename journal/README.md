@@ -2,6 +2,7 @@
 
 Why the system is as it is. Each entry gives a problem, the options that were tried, their figures and commits, and the guesses that proved wrong.
 Figures are as measured then, mostly on a shared machine; a path or a command in an entry is that of the present tree.
+Every developer, tester, reviewer and reader that an entry mentions was a language model.
 
 To find a bug, use [the index of bugs by component](bugs/README.md). The code of designs that were tried and not kept is in [prototypes](prototypes). The first line of each
 patch names a commit to which it applies: check that commit out, and run `git apply` on a copy of the patch. An entry may name another commit, on which its figures were measured.

@@ -41,7 +41,7 @@ That included the garbage of writing the profile, which grows with the number of
 **The reading at a restart varies,** between 324 and 510 KB in that run. Counted file by file after about 800 handovers, a start read 395 KB of log and 51 KB of index tables before it returned. The replay had set off a checkpoint, whose compaction went on to read 295 KB more in the background.
 The test's figure catches a varying part of that. The compaction grows by about 440 bytes an epoch, and the node does not wait for it.
 
-The change of measure was checked by someone who had not made it, by reading. The limit is still a tenth, now of a smaller base, and Go records that size straight after the collection, so any live leak is in it. It is as strict.
+The change of measure was checked by a model that had not made it, by reading. The limit is still a tenth, now of a smaller base, and Go records that size straight after the collection, so any live leak is in it. It is as strict.
 
 ## Small tables of IDs
 

@@ -50,7 +50,7 @@ The [threat model](../docs/threat-model.md#what-it-takes-to-fool-a-client) has t
 
 ## Attacked independently
 
-Someone who had not written it attacked 80e1763. Nothing made a false committee or a false `too_old` with 21 liars in each committee. Four things broke, and each test below failed before its cure.
+A model that had not written it attacked 80e1763. Nothing made a false committee or a false `too_old` with 21 liars in each committee. Four things broke, and each test below failed before its cure.
 
 - **A pin did not protect a trade's receipt.** Receipts from before the pin must verify, so a gateway with the 43 voting keys of any old epoch could drop a new trade and answer with a receipt of that epoch. Go and TypeScript both took it.
   A draft now remembers the pin at its making (`TestAPinnedMemberTakesNoReceiptFromBeforeItsTradeWasMade`). Comparing the trade's birth with the block's time would cover drafts on disk too, but would refuse true receipts to a member whose clock is fast.

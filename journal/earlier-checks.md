@@ -4,7 +4,7 @@ This page has the checks before [that of 356b2db](check-of-356b2db.md).
 
 ## While the numbered bugs were fixed
 
-Somebody who wrote no fix ran [the promise check](../promise-check/README.md), at 16 dealers unless the table says otherwise. Each seed was played once, and no run lost a trade or forked.
+A model that wrote no fix ran [the promise check](../promise-check/README.md), at 16 dealers unless the table says otherwise. Each seed was played once, and no run lost a trade or forked.
 
 | Commit | Seed | Scenes | Trades saved | Broken |
 |---|---|---|---|---|
@@ -52,7 +52,7 @@ The last two had true losses of power at 64 dealers, and no late erasure or leak
 
 **The rest of this page describes commit 256fedf and earlier ones.** Later reviews found the bugs in [bugs](bugs), which these checks missed.
 
-The promises were checked under faults and load by someone who wrote none of the system. Where things stood:
+The promises were checked under faults and load by a model that wrote none of the system. Where things stood:
 
 - **[The latest check](#the-latest-check), on separate machines, found no trade lost, moved, misread or exposed, and no fork.** No honest node signed twice, and no loss of power locked one out.
 - **Both of its runs passed at the first try,** and so did a further blackout of both ledgers. One step of the test [was replaced beforehand](vm-check.md#the-timetable-after-the-last-fixes-256fedf), because it had missed its aim in three checks.

@@ -92,7 +92,7 @@ Nearly half of the tokens' share is that growth, and most of the rest is each me
 
 ## Attacked independently
 
-Someone who had not written this code attacked it. Each test below failed before its cure.
+A model that had not written this code attacked it. Each test below failed before its cure.
 
 | Attack | Before | Cure | Now |
 |---|---|---|---|

@@ -120,7 +120,7 @@ and who voted twice. When CPU is short there are 2.5 blocks a second, so it woul
 
 ## Attacked independently
 
-Someone who had not written this part read it against CometBFT's source, and added liars and faults to the simulator. Figures are simulated time.
+A model that had not written this part read it against CometBFT's source, and added liars and faults to the simulator. Figures are simulated time.
 
 **Broke, and cured:**
 

@@ -68,7 +68,7 @@ the whole committee, and not of "all else" as in the study, so that a verifier c
 
 ## Attacked independently on clusters
 
-Someone who had not written the ratchet ran it on whole clusters (`internal/lab/theft`, and `keys_test.go` in `internal/node`), and read the links and the keeper as an attacker.
+A model that had not written the ratchet ran it on whole clusters (`internal/lab/theft`, and `keys_test.go` in `internal/node`), and read the links and the keeper as an attacker.
 
 **What broke.**
 
@@ -91,7 +91,7 @@ We found both causes by reading, and [a second reader reproduced both](checking.
 
 ## Attacked independently in simulation
 
-Someone who had not written the ratchet attacked the real `Participant` and `State` in the handover's seeded simulator. `TestHeists` gives a thief the real cryptography and nothing else. It copies files and memory,
+A model that had not written the ratchet attacked the real `Participant` and `State` in the handover's seeded simulator. `TestHeists` gives a thief the real cryptography and nothing else. It copies files and memory,
 prefers nodes in mid-rekey or cut off, offers and rekeys in their names, steals operators' keys and replays old notes, while machines crash between writes, are wiped and are restored. A referee keeps the counting rule
 from events alone. After every step it checks that the thief has no key of a seat that does not count, that those seats can vote and hold the vault key, and that alarms and impersonations match. At the end the thief tries
 all that it has against every re-sharing on the ledger, and every node must recover. A run in which more than f come to count ends there.

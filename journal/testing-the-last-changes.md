@@ -37,7 +37,7 @@ Each was run once, and the lab's runs waived their limits on time.
 
 The changes to the beat, to salvage, to meters' readings and to the TypeScript client were read, and no fault was aimed at them alone.
 
-Two things were left. A standby knows of a draw only from the blocks that it has applied, so a spell can hold back a winner that is far behind, for up to 8 s. And a false office can make an agent store a very long list.
+Two things were left. A standby knows of a draw only from the blocks that it has applied, so a spell can hold back a winner that is far behind, for up to 8 s. And a false office can make an agent store a very long list. [The limits](../docs/limits.md) name both.
 
 ## The tests that changed
 

@@ -1,6 +1,6 @@
 # Checking node keys and recovery on separate machines
 
-Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. Someone who wrote none of them ran them on VMs.
+Node keys, the signing record, the scrub and the mending of damaged disks were all new, and had met only a simulated loss of power. A model that wrote none of them ran them on VMs.
 [earlier-checks.md](earlier-checks.md#the-latest-check) has the result. These are all the runs. Each was played once. The first two sections took 85 core-hours. The next two, by a second checker, took 81, and the one after, by a third, took 35. Those of 06281e3, by a fourth, took 44, and those of 256fedf, by a fifth, 41.
 
 ## Two ledgers under one timetable (803cff0)
@@ -120,7 +120,7 @@ A slow restart put every fault from the pause on about 1.6 s late. In `rot`, 29 
 
 ## The timetable after ordering, fetching and the gateway were rebuilt (06281e3)
 
-Since b0394ac the rules of ordering, the fetcher, the gateways' beat and reserve, the members' transport and the proofs of committees had all been replaced. Someone who wrote none of them played the same timetable once.
+Since b0394ac the rules of ordering, the fetcher, the gateways' beat and reserve, the members' transport and the proofs of committees had all been replaced. A model that wrote none of them played the same timetable once.
 Two flags keep it the same test under the lab's new defaults: `layout --whole-pools` and `check --unmetered`. No seed, workload, time or limit changed. [The reports](reports/verification/vms/06281e3) are kept.
 
 **`rot` passed. `liars` broke no promise and failed, for the same reason as at b0394ac.** The round of 118 s was still waiting for winners' keys at 124 s, when the scripts freeze the nodes in any case.

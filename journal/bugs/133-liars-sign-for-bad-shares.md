@@ -4,7 +4,7 @@
 
 **Found by.** The independent check of the promises at 555d518, with seed 270114, whose reader noticed that its verdict rested on an exemption. The threat model had admitted it as a limit.
 
-**How it showed.** The brief counts a trade as saved only when 43 dealers hold valid shares of it, and says that bad shares are never saved. At 16 dealers, where the quorum is 11, seven cheaters' trades got receipts with 9 or 10 valid holders, because liars had signed for the spoilt shares. For three of them only 10 valid shares existed. No honest dealer took a bad share, no honest member's trade was concerned, and nothing was lost.
+**How it showed.** The project's requirements count a trade as saved only when 43 dealers hold valid shares of it, and say that bad shares are never saved. At 16 dealers, where the quorum is 11, seven cheaters' trades got receipts with 9 or 10 valid holders, because liars had signed for the spoilt shares. For three of them only 10 valid shares existed. No honest dealer took a bad share, no honest member's trade was concerned, and nothing was lost.
 
 **Cause.** A receipt has signatures, and a signature does not show what is on a disk.
 

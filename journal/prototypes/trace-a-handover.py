@@ -3,7 +3,14 @@
     trace-a-handover.py BIN_DIR OUT_DIR [--profile] ARGUMENTS_OF_RUN...
 """
 import json, os, re, subprocess, sys, threading, time, urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
+from typing import TypedDict
+
+
+class Process(TypedDict):
+    name: str
+    monitor: str
+
 
 bin_dir, out, *args = sys.argv[1:]
 profile = args[0] == "--profile"
@@ -12,26 +19,28 @@ os.makedirs(out)
 called = int(json.load(open(args[args.index("--workload") + 1]))["faults"][0]["at_s"])
 lab = subprocess.Popen([f"{bin_dir}/sealed-lab", "run", "--json", "--no-taps", "--dir", f"{out}/c", *args],
                        stdout=open(f"{out}/report.json", "w"), stderr=subprocess.PIPE, text=True)
+assert lab.stderr
+progress = lab.stderr
 log = open(f"{out}/log", "w")
-for line in lab.stderr:
+for line in progress:
     log.write(line)
     if " at=5s " in line:
         break
 start = time.time() - 5
-threading.Thread(target=lambda: log.writelines(lab.stderr), daemon=True).start()
-processes = json.load(open(f"{out}/c/cluster.json"))["processes"]
+threading.Thread(target=lambda: log.writelines(progress), daemon=True).start()
+processes: list[Process] = json.load(open(f"{out}/c/cluster.json"))["processes"]
 gateways = [p for p in processes if p["name"][0] == "g"]
 nodes = [p for p in processes if p["name"][0] == "n"]
 
 
-def get(p: dict, path: str) -> bytes:
+def get(p: Process, path: str) -> bytes:
     try:
-        return urllib.request.urlopen(f"http://{p['monitor']}{path}", timeout=30).read()
+        return bytes(urllib.request.urlopen(f"http://{p['monitor']}{path}", timeout=30).read())
     except OSError:
         return b""
 
 
-def take_profile(p: dict, name: str, at: int) -> None:
+def take_profile(p: Process, name: str, at: int) -> None:
     time.sleep(max(0, start + at - time.time()))
     if data := get(p, "/debug/pprof/profile?seconds=9"):
         open(f"{out}/{name}-{p['name']}.prof", "wb").write(data)
@@ -42,19 +51,19 @@ if profile:
         for name, at in (("calm", called - 11), ("handover", called)):
             threading.Thread(target=take_profile, args=(p, name, at)).start()
 
-roles = {}
+roles: dict[str, str] = {}
 for pid in filter(str.isdigit, os.listdir("/proc")):
     try:
         command = open(f"/proc/{pid}/cmdline").read() + os.readlink(f"/proc/{pid}/cwd")
     except OSError:
         continue
     if f"{out}/c" in command and int(pid) != os.getpid():
-        name = re.search(r"processes/([ngo])", command)
-        roles[pid] = name[1] if name else "c"
+        role = re.search(r"processes/([ngo])", command)
+        roles[pid] = role[1] if role else "c"
 
 
-def sample() -> tuple[Counter, str]:
-    sums = Counter()
+def sample() -> tuple[dict[str, float], str]:
+    sums: dict[str, float] = defaultdict(float)
     for pid, role in roles.items():
         try:
             fields = open(f"/proc/{pid}/stat").read().rsplit(")")[-1].split()
@@ -63,7 +72,7 @@ def sample() -> tuple[Counter, str]:
         sums[role] += (int(fields[11]) + int(fields[12])) / 100
     fields = open("/proc/stat").readline().split()
     sums["idle"], sums["disk"], sums["steal"] = (int(fields[i]) / 100 for i in (4, 5, 8))
-    beats = Counter()
+    beats: Counter[str] = Counter()
     for g in gateways:
         text = get(g, "/metrics").decode()
         for beat in re.findall(r"^sealed_gateway_beat_seconds 0\.(\d)", text, re.M):
@@ -74,7 +83,8 @@ def sample() -> tuple[Counter, str]:
     return sums, "/".join(str(beats[b]) for b in "124")
 
 
-rows, last = {}, None
+rows: dict[int, str] = {}
+last: dict[str, float] = {}
 for second in range(called - 2, called + int(os.environ.get("AFTER", 16))):
     time.sleep(max(0, start + second - time.time()))
     sums, beats = sample()
