@@ -276,7 +276,8 @@ func TestAnOfficeRefusesBadRequests(t *testing.T) {
 		response, err := web.Post("https://"+contact.Address+officeapi.StatementPath, "application/json", strings.NewReader(c.body))
 		g.must(err)
 		answer, err := io.ReadAll(response.Body)
-		if err != nil || !strings.HasPrefix(string(answer), c.want) {
+		// An answer that takes over a second begins with the empty lines of the office's heartbeat.
+		if err != nil || !strings.HasPrefix(strings.TrimLeft(string(answer), "\n"), c.want) {
 			t.Errorf("%s gives %s and %v", c.body, answer, err)
 		}
 	}

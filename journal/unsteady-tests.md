@@ -178,3 +178,12 @@ For the forged refusal we guessed that the member backs off after one guess's fa
 **The cure.** The patch changes both loops, and demands the same violation as before. The lab then opened 762 trades with two dealers' key shares.
 
 **Another bet on a tail.** `TestAReturningPoolTakesInAboutWhatItMissed` allows 2 columns for each that a pool missed. Twenty runs gave from 1.1 to 1.6.
+
+## A starved package, and a heartbeat
+
+**The problem.** In one run of CI ten tests of `lab/theft` waited 90 s for their first handover, and made at most three blocks. All had begun in the same second. Their logs have gaps of 30 s in every node at once, and say that writes had not returned.
+The package ran a cluster for each of 32 cores in one process, under the race detector, and five other packages that take minutes ran beside it. Whether the cores or the disk ran out was not recorded. The tests that began later passed.
+
+**The cure** is the one that the node's tests got: a third as many clusters at once, and none of those packages beside them. No test or limit changed.
+
+**A heartbeat.** In the same run `TestAnOfficeRefusesBadRequests` failed on a right answer. An office sends an empty line each second while it works, and the test compared the raw start of the answer. It now skips such lines, as every client does.

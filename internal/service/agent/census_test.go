@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 func TestADealWaitsForTheOfficeUnlessThatHasJustFailed(t *testing.T) {
 	const answerTakes = time.Second
 	for sinceFailure, want := range map[time.Duration]time.Duration{2 * time.Second: 0, time.Minute: answerTakes} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var s census
 			s.open(t.TempDir())
 			s.failure = errors.New("the office is down")

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 )
@@ -72,7 +73,7 @@ func followPastAStalledDisk(t *testing.T, b *books.Books, from source, step uint
 
 func TestReadingGoesOnWhileProofsWaitForTheDiskAndEachTradeKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := markettest.New(t, "ann", "bob")
 		var trades []*client.Trade
 		var want []string
@@ -98,7 +99,7 @@ func TestReadingGoesOnWhileProofsWaitForTheDiskAndEachTradeKeepsItsVerdict(t *te
 
 func TestTheBodiesThatWaitForTheDiskAreBounded(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m, body := markettest.New(t, "ann", "bob"), make([]byte, 64<<10)
 		most := books.MaxRoundsBytes/len(body) + 2*books.MaxUnjudged + 1
 		trades := make([]*client.Trade, most+books.JudgedTogether)
@@ -136,7 +137,7 @@ func junk(m *markettest.Market, count int) source {
 
 func TestALoneTradeIsCommittedAtOnceAndAStreamOfThemInFewCommits(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const count = 200
 		m := markettest.New(t, "ann", "bob")
 		b, began, followed := open(t, markettest.Databases["SQLite"](t), m), time.Now(), make(chan error)
@@ -158,7 +159,7 @@ func TestALoneTradeIsCommittedAtOnceAndAStreamOfThemInFewCommits(t *testing.T) {
 
 func TestSQLitesLogIsCopiedBeforeACommitHasTo(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m, file := markettest.New(t, "ann", "bob"), markettest.Databases["SQLite"](t)
 		b := open(t, file, m)
 		keepUp(t, b)
