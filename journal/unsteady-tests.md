@@ -187,3 +187,6 @@ The package ran a cluster for each of 32 cores in one process, under the race de
 **The cure** is the one that the node's tests got: a third as many clusters at once, and none of those packages beside them. No test or limit changed.
 
 **A heartbeat.** In the same run `TestAnOfficeRefusesBadRequests` failed on a right answer. An office sends an empty line each second while it works, and the test compared the raw start of the answer. It now skips such lines, as every client does.
+
+**The room showed a test that lived on luck.** `TestNoSecretOutlastsAComplaint` calls rounds until a spoiler's false re-sharing gets into a block, which it does only if it comes before two honest ones. The spoiler has more to compute, so it needs the others to be held up.
+On a crowded machine they often were. On an idle one the test played 643 rounds with no complaint, and was ended. It now stops and resumes the honest dealers until the complaint has come, and asks the same of their memory and files afterwards.

@@ -1,6 +1,8 @@
 package theft
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -95,12 +97,37 @@ func TestNoSecretOutlastsAComplaint(t *testing.T) {
 	v.must(v.Start(spoiler))
 	v.settle(v.Nodes()...)
 	isComplaint := func(n handover.Note) bool { _, is := n.Body.(*handover.Complaint); return is }
-	for !slices.ContainsFunc(v.notes(), isComplaint) { // the spoiler must deal before enough others have
+	// The spoiler must deal before enough others have. It has more to compute, so on an idle machine it never would.
+	stop := v.stutter(v.except(spoiler)...)
+	defer stop()
+	for !slices.ContainsFunc(v.notes(), isComplaint) {
 		v.round()
 	}
+	stop()
 	v.trade(v.Nodes()...)
 	v.round()
 	v.requireErased(v.except(spoiler), ofEveryEpoch...)
+}
+
+// stutter lets nodes run for only a fifth of the time, until stop is called.
+func (v *inventory) stutter(nodes ...devnet.Process) (stop func()) {
+	ctx, cancel := context.WithCancel(v.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			stopped := v.Signal(unix.SIGSTOP, nodes...)
+			time.Sleep(8 * time.Millisecond)
+			if err := errors.Join(stopped, v.Signal(unix.SIGCONT, nodes...)); err != nil {
+				v.t.Error(err)
+				return
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 func TestNoSecretOutlastsALapse(t *testing.T) {
