@@ -10,6 +10,6 @@
 Their machines were full, and their dealers signed too late to end the others' work on spares. Those dealers were also waited for as proposers. [The journal](../a-site-returns.md) has the figures, and says which links of this chain are only inferred.
 
 **Fix.** A pool takes its columns from a few dealers' spares. Its standbys take manifests from the pool for 8 s, and all its nodes fetch columns at a floor while their dealer signs late.
-A pool that missed a handover still rebuilds, and the fix has run only on one machine.
+A pool that missed a handover still rebuilds. [On larger machines](../the-grid-with-room.md#a-lost-site), one run at full size kept its limit through the return.
 
 **Test.** `TestAReturningPoolTakesInAboutWhatItMissed` failed before, and `TestAPoolThatMissedAHandoverTakesInAboutWhatItMissed` is expected to fail. The limits are tested in `internal/node`, by `suppliers_test.go` and `yielding_test.go`.
