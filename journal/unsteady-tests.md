@@ -190,3 +190,6 @@ The package ran a cluster for each of 32 cores in one process, under the race de
 
 **The room showed a test that lived on luck.** `TestNoSecretOutlastsAComplaint` calls rounds until a spoiler's false re-sharing gets into a block, which it does only if it comes before two honest ones. The spoiler has more to compute, so it needs the others to be held up.
 On a crowded machine they often were. On an idle one the test played 643 rounds with no complaint, and was ended. It now stops and resumes the honest dealers until the complaint has come, and asks the same of their memory and files afterwards.
+
+**A second model read these changes,** with 9ab76195 and 950f8fd6, and found each test as strict as before, no race, and no other loop in `lab/theft` that needs a crowded machine to end.
+It ran the complaint's test on crowded cores only, and noted that its loop still has no bound but Go's timeout, and that at ac046283 `internal/node` runs beside `lab/theft` on more than 16 cores.
