@@ -193,3 +193,5 @@ On a crowded machine they often were. On an idle one the test played 643 rounds 
 
 **A second model read these changes,** with 9ab76195 and 950f8fd6, and found each test as strict as before, no race, and no other loop in `lab/theft` that needs a crowded machine to end.
 It ran the complaint's test on crowded cores only, and noted that its loop still has no bound but Go's timeout, and that at ac046283 `internal/node` runs beside `lab/theft` on more than 16 cores.
+
+Following that reader, the two packages take turns.
