@@ -103,6 +103,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [measuring](measuring.md) | How the lab avoids flattering the system. |
 | [whole-deals-in-the-lab](whole-deals-in-the-lab.md) | Measuring whole deals across several sites, and not only bare trades at one. |
 | [whole-deals-with-a-push](whole-deals-with-a-push.md) | What whole deals gained when polls gave way to a push, at one site and at four, and what binds next. |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind the release's figures on one machine: whole deals, an aged index and overloads. |
 | [whole-deals-on-the-grid](whole-deals-on-the-grid.md) | Where the time of 20,000 whole deals a second goes at full size, beside the limits, and what binds. |
 | [the-grid-with-room](the-grid-with-room.md) | The round's final figures at full size, on machines that are under half full in calm. |
 | [confirmations-in-lists](confirmations-in-lists.md) | Cheaper reads after a handover, why they were taken out, and what came back. |

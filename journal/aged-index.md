@@ -47,4 +47,4 @@ It applies only from 2²⁷ trades, since a smaller index fits in memory. The la
 - **Old or early IDs still make tables overlap.** Every node then spends 2 µs more on each trade, in the background. A few wrong clocks are enough for that.
 - A member that saves over 256 IDs for each coming birth sends the honest ones of those births to the index. They are in its newest tables, and are looked up ahead.
 - A lying gateway ignores the budget. Its batches get one of a dealer's four places for looking ahead, and their blocks wait for the rest.
-- No whole cluster was timed on an aged index.
+- A whole cluster was timed [on only 200 million IDs](figures-of-0.4.0.md#the-highest-rate-and-an-aged-index).

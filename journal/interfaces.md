@@ -4,7 +4,7 @@
 
 All tuning had been on saving and settling trades of 2 KB through the Go SDK. Nobody had put the other features and interfaces side by side, so a slow one could go unseen.
 
-## The table
+## The first table
 
     go build -o bin/ ./cmd/... ./internal/lab/timings
     (cd clients/typescript && npm ci && npm run build)
@@ -79,3 +79,40 @@ These three pairs alternated, on a third input: 7 dealers, 30,000 members and 8,
 | A lone read takes 37 ms, where a look-up takes under 1 | The same wait at the gateway. Without it, reads cost busy dealers several times as much. |
 | A statement or a short inbox takes up to 200 ms | Not traced. |
 | A command takes 20 ms to start | Half is packages' initialisation and the parser of flags, in equal parts. |
+
+## At 0.4.0
+
+The script now times deals under dated keys, hearing, catching up by a watch, and a member's own statement. Each call follows a random pause, since calls in a row each took one whole beat of 100 ms.
+
+    tools/timings/timings.py bin small 16 2000 200 2048
+    tools/timings/timings.py bin large 16 200000 20000 2048
+
+Each ran three times at 70ed7ab0, on seven or eight cores of its own, side by side on one machine of 32 EPYC cores. A cell is the median of the three runs' medians, which are of seven calls, or of three for what covers the ledger.
+Admitting, mending, and catching up by the agent and by TypeScript ran once in each. One trade in ten is a deal of one member's, so a statement has only four lines. Saves varied by up to 40 ms between runs, and the figures over a second by 15% or less.
+
+| Feature | Command | Agent | Go | TypeScript |
+|---|---|---|---|---|
+| Save a plain trade of 2 KB | 151; 1,072 | 58; 61 | 81; 78 | 157; 157 |
+| Read it | 89; 1,007 | 39; 39 | 38; 38 | 108; 103 |
+| Offer and accept a deal | 178; 2,047 | 86; 88 | 59; 69 | 179; 166 |
+| The same, until its maker has heard | 180; 1,905 | 97; 91 | 91; 60 | 195; 181 |
+| Catch up on 20 deals, or on 2,000 | 116; 1,411 | 65; 350 | 66; 284 | 651; 43,735 |
+| A member's statement for a month | 146; 1,064 | 108; 100 | 107; 134 | Not offered |
+| Look up | 44; 952 | 2.0; 1.8 | 0.7; 0.6 | 6.1; 6.3 |
+| Verify | 31; 30 | 4.7; 4.3 | 1.2; 0.9 | 17; 17 |
+| Prove | 83; 1,006 | 39; 39 | 39; 38 | |
+| Open a profile and save | | | | 217; 2,833 |
+| The inbox, by reads | 264; 3,170 | 217; 6,175 | 192; 2,043 | |
+| Everybody's statement | 241; 1,129 | | 209; 209 | |
+| Find | 68; 1,072 | | 20; 151 | |
+| Settle | 138; 2,222 | | 77; 810 | |
+| Decrees | 80; 68 | | | |
+| Audit | 150; 267 | | | |
+| Mend | 107; 154 | | | |
+| Admit all: propose, sign, apply | 200, 135, 546; 12,097, 8,721, 12,456 | | | |
+| Admit one more: the same | 99, 48, 463; 2,249, 1,390, 4,213 | | | |
+
+Neither of the two worst gaps is fixed.
+
+- **TypeScript catches up 150 times more slowly than Go:** 42.4 to 43.8 s for 2,000 deals, against 0.28 to 0.29 s. It was not profiled. It takes 17 ms to verify one receipt, which is most of the 22 ms for a deal.
+- **A command takes 0.9 s more among 200,000 members,** so `sealed submit` takes 1.06 to 1.12 s where the target was 300 ms. Its profile still has the whole roster, of 41 MB. A deal is two commands, and pays twice.
