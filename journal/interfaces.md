@@ -88,7 +88,7 @@ The script now times deals under dated keys, hearing, catching up by a watch, an
     tools/timings/timings.py bin large 16 200000 20000 2048
 
 Each ran three times at 70ed7ab0, on seven or eight cores of its own, side by side on one machine of 32 EPYC cores. A cell is the median of the three runs' medians, which are of seven calls, or of three for what covers the ledger.
-Admitting, mending, and catching up by the agent and by TypeScript ran once in each. One trade in ten is a deal of one member's, so a statement has only four lines. Saves varied by up to 40 ms between runs, and the figures over a second by 15% or less.
+Admitting, mending, and catching up by the agent and by TypeScript ran once in each. One trade in ten is a deal of one member's, so a statement has only four lines. Saves varied by about 40 ms between runs, and the figures over a second by under a fifth.
 
 | Feature | Command | Agent | Go | TypeScript |
 |---|---|---|---|---|
