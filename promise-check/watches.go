@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,14 +55,23 @@ func (m *market) follow(ctx context.Context, w *watcher, cursor office.Cursor) o
 	defer cancel()
 	leaveSoon := sync.OnceFunc(func() { time.AfterFunc(rand.N(20*time.Second), cancel) })
 	offices := office.New(w.Member, office.Contact{Address: m.cluster.office[0].Address}, office.Contact{Address: secondOfficeAddress, Priority: 1})
-	connecting := m.record.now()
+	// A watch can report an outage and keep its connection, so only a dial after one shows that it has a new one.
+	var connecting atomic.Pointer[float64]
+	var outage atomic.Bool
+	connecting.Store(new(m.record.now()))
+	offices.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if outage.Swap(false) {
+			connecting.Store(new(m.record.now()))
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
 	for news, err := range offices.Watch(cursor).Follow(ctx) {
 		if err != nil {
 			m.record.saw("watch", "B15 P61 P64", unless(ctx.Err() != nil, "that of %s has ended by itself: %v", w.name, err))
 			break
 		}
 		e := m.record.begin(event{Op: "news", Who: w.name, Via: news.Office.Address, From: cursor.Position, Position: news.Cursor.Position})
-		e.Start = connecting
+		e.Start = *connecting.Load()
 		if !news.Time.IsZero() {
 			e.Time = news.Time.UnixMilli()
 		}
@@ -70,7 +80,7 @@ func (m *market) follow(ctx context.Context, w *watcher, cursor office.Cursor) o
 		}
 		e = m.record.end(e, news.Outage)
 		if news.Outage != nil {
-			connecting = e.End
+			outage.Store(true)
 		}
 		if w.restarts && len(news.Items) > 0 { // no sooner, or it might never stay long enough to get past a dead office
 			leaveSoon()
