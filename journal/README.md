@@ -152,6 +152,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [striking-the-late-changes](striking-the-late-changes.md) | Faults on real processes for the archiver's planner, short receipts, watchers, the lease and three fixes: what held, and one attempt that showed nothing. |
 | [testing-the-last-changes](testing-the-last-changes.md) | Faults aimed at the last commits, two bugs in the agent's count of deals, and a second reading of the tests that changed. |
 | [check-before-the-last](check-before-the-last.md) | The scenes that version 4 had not met, rules for adjustments and final errors, and a run for four sites on separate machines. |
+| [check-of-80a575d8](check-of-80a575d8.md) | The last check of release 0.4.0, on one machine and on five, and the promises that broke. |
 | [check-on-separate-machines](check-on-separate-machines.md) | Version 2 under true losses of power, partitions, a lost archive and liars, on twelve VMs. |
 | [earlier-checks](earlier-checks.md) | Every independent check of the promises before that one, and the method of those on many machines. |
 | [vm-check](vm-check.md) | Node keys and recovery under true losses of power, and 600 nodes rekeying at the peak. |
