@@ -34,6 +34,7 @@ This watch had last tried its other office 14 s before the deal was made, and it
 A second model confirmed from the code and the record that the watch kept its connection: the report carried 25 trades, and one that ends a connection carries none.
 
 The check now dates a connection by its dial, which that model found as strict as the promise. It noted that the check's dialer has TCP keepalives on, where the SDK's has them off. The old record has no dials, so it still fails if it is judged again.
+With the corrected rule, that scene held in one new run at seven dealers.
 
 ## On five machines
 

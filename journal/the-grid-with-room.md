@@ -33,7 +33,7 @@ The only control is `peak`. d4cfc1f8 has no lab for whole deals, and the build o
 ### `crest`
 
 **The first two runs measured the load.** In each, one or two machines of 5,900 clients lost over half of their cores just as those clients were getting ready for the next committee. They fell up to 35 s behind, and had over 95% of the slowest 1%.
-In the first, one of them then came to its limit of open files, so 8,884 deals were not saved and 116 reads failed. A starved process takes its gateways for silent, and dials others.
+In the first, one of them then came to its limit of open files, so 8,884 deals were not saved and 116 reads failed. Probably a starved process takes its gateways for silent, and dials others.
 
 After the first run we gave the machines that had lost least to the offices, the load, the check and three gateways, and the noisy ones to the pools. After the second we added 32 machines to the load, not chosen. Nothing else changed, and the third run is the one that the manual quotes.
 
@@ -62,13 +62,13 @@ After the first run we gave the machines that had lost least to the offices, the
 
 A deal took 3.4 ms of CPU in the dealers, 2.3 in the standbys, 1.3 in the gateways and 0.2 in each office. That is **7.2 ms** against a target of 3, where the second cluster had 9.5. Members made 1.15 calls for a deal.
 
-- **The median no longer rises after the handover.** It stayed between 520 and 620 ms throughout. The one gateway whose beat we read, in the first run, kept it at 200 ms, which bears out [bug 1360](bugs/1360-a-handover-doubled-the-beat-of-a-crowd.md).
+- **The median no longer rises after the handover.** It stayed between 518 and 622 ms at the full rate. The one gateway whose beat we read, in the first run, kept it at 200 ms, which bears out [bug 1360](bugs/1360-a-handover-doubled-the-beat-of-a-crowd.md).
 - **Of the 60 seconds at the full rate, 33 had a p99 within 1 s.** The worst came at the handover, where 77,000 members were each refused once. Fourteen machines of the load also ran over 100 ms late at their p99. So even with a punctual load the handover would probably miss, as it does on one machine.
 - **The offices now keep up,** yet hearing takes 715 ms from the block, where 160 would do. That was not traced.
 
 ### A lost site
 
-**The receipts kept their limit of 2 s, through the cut and the return,** in this one run. The p99 of single seconds was 2.2 s at the cut, 1.1 to 1.8 s during it, and 2.3 s at the return. The median never passed 0.92 s in the seconds that we read, where it had reached 11 s.
+**The receipts kept their limit of 2 s, through the cut and the return,** in this one run. The p99 of single seconds was 2.2 s at the cut, 1.1 to 2.0 s during it, and 2.3 s at the return. The median never passed 0.91 s, where it had reached 11 s.
 No gateway took over 1.1 GB or 14,400 open files.
 
 **Hearing missed its 4 s.** The lost office's members heard again after 74.5 s, which is just within their 75. As they came over, two of the three other offices fell behind: one by about 4 s, and one by over 11 s, with 60,000 to 70,000 watchers each.
