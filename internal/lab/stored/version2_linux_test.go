@@ -1,17 +1,13 @@
 package stored
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
 	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 // testdata/make-version-2.sh says what this archive holds.
@@ -85,43 +81,6 @@ func beginsAs(t *testing.T, lines, stored string) {
 				t.Errorf("line %d of %s has %s = %v, which is now %v", i+1, stored, field, want, now[field])
 			}
 		}
-	}
-}
-
-// resumeAgent shows that the agent saves what it had queued, and still knows its keys.
-func resumeAgent(t *testing.T, nextPosition int) {
-	agent := exec.Command("sealed-agent", "--profile", "run/members/m7", "--listen", "127.0.0.1:7450")
-	agent.Stderr = os.Stderr
-	check(t, agent.Start())
-	defer agent.Wait()
-	defer agent.Process.Signal(os.Interrupt)
-	call := func(path string, args ...string) string {
-		t.Helper()
-		return run(t, "curl", append(args, "--silent", "--show-error", "--fail", "--retry", "60", "--retry-delay", "1", "--retry-connrefused",
-			"--oauth2-bearer", strings.TrimSpace(file(t, "run/members/m7/agent.token")), "http://127.0.0.1:7450/v1/"+path)...)
-	}
-	post := func(key, path, body string) string {
-		t.Helper()
-		return call(path, "-H", "Idempotency-Key: "+key, "--data-binary", body)
-	}
-	for deadline := time.Now().Add(2 * time.Minute); strings.Contains(call("outbox"), "ticket"); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the queue still has %s", call("outbox"))
-		}
-	}
-	settled := as(t, "settlement", "settle", "--from", fmt.Sprint(nextPosition))
-	for _, body := range []string{"queued", "keyless"} {
-		if times := strings.Count(settled, `"`+base64.StdEncoding.EncodeToString([]byte(body))+`"`); times != 1 {
-			t.Errorf("the trade %q was saved %d times", body, times)
-		}
-	}
-	if again := placeOf(t, post("queued", "trades?to=m1&wait=120", "queued")); again.ID == "" || !strings.Contains(settled, again.ID) {
-		t.Errorf("a repeat of the queued request gave %v", again)
-	}
-	samePlace(t, post("saved", "trades?to=m0&wait=120", "saved"), "agent/saved.receipt")
-	samePlace(t, post("accepted", "deals?wait=120", "@agent/accepted.offer"), "agent/accepted.receipt")
-	if post("offered", "offers", "@agent/terms.json") != file(t, "agent/offered.offer") {
-		t.Error("a repeated request signed a second offer")
 	}
 }
 
