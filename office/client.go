@@ -134,8 +134,8 @@ func (c *Client) post(ctx context.Context, office Contact, path string, request 
 	return response, nil
 }
 
-// maxFrame is well over the disclosure of the largest trade.
-const maxFrame = 1 << 20
+// maxFrame is well over the disclosure of the largest trade, and holds the three sets of a Summary.
+const maxFrame = 1<<20 + 3*officeapi.MaxSetBytes
 
 // call passes on the items of one answer, and returns its end. It turns to the next office if one fails before its first item.
 func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (end *End, err error) {

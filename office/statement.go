@@ -107,8 +107,8 @@ type Line struct {
 	OneSided Account   `json:"one_sided,omitzero"` // energy trades, which only their authors signed
 }
 
-// A Summary says what an answer rests on. It counts all refused and lost
-// trades, because nobody can tell which period those trades were meant for.
+// A Summary says what an answer rests on. It counts the refused and lost
+// trades of all periods, because nobody can tell which one they were meant for.
 type Summary struct {
 	AsOf         uint64    `json:"as_of"`
 	Without      Positions `json:"without"`       // the trades up to AsOf that do not count: those that the period names, and those that the office lacks
@@ -116,7 +116,7 @@ type Summary struct {
 	StillWithout Positions `json:"still_without"` // the trades up to Through that do not count there
 	Lacks        Positions `json:"lacks"`         // the written-off trades, up to Through, that this office does not have
 
-	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk
+	Refused     uint64 `json:"refused"`     // trades that bind nobody, or are junk; for one member, only those that name it
 	Lost        uint64 `json:"lost"`        // the number of Without
 	Corrections uint64 `json:"corrections"` // that lead from AsOf to Through, for this period's deals
 

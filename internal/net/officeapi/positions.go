@@ -76,3 +76,12 @@ func (s Set) Minus(other Set) (rest Set) {
 
 // UpTo returns the positions of s that are no later than last.
 func (s Set) UpTo(last uint64) Set { return s.Minus(s.Minus(Through(last))) }
+
+// MaxSetBytes bounds the text of one set in a call. That is over 190,000 separate spans of ten digits.
+const MaxSetBytes = 4 << 20
+
+// LongestSubset bounds the bytes that the text of any part of s takes, up to MaxSetBytes.
+func (s Set) LongestSubset() int64 {
+	const perPosition = len("18446744073709551615,")
+	return int64(min(min(s.Len(), MaxSetBytes)*uint64(perPosition), MaxSetBytes))
+}

@@ -44,9 +44,9 @@ type dialect struct {
 	parameter     func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
 	among         func(positions []int64) (condition string, argument any)
 	amongDeals    func(ids [][]byte) (condition string, args []any)
-	snapshot      *sql.TxOptions // of a transaction that reads the tables of one moment
-	beforeWriting string         // a statement, after which no other transaction writes
-	atOpening     string         // a statement that runs once the tables exist, or nothing
+	snapshot      *sql.TxOptions    // of a transaction that reads the tables of one moment
+	beforeWriting func(*view) error // begins a transaction that writes, after which no other does
+	atOpening     string            // a statement that runs once the tables exist, or nothing
 }
 
 var (
@@ -61,9 +61,11 @@ var (
 		snapshot:   &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
 		// The server may still be committing for an office that was killed, and the lock waits for that. The
 		// limits end the session of one whose machine has died, which would hold the lock for two hours.
-		beforeWriting: `SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
+		beforeWriting: func(v *view) error {
+			return v.exec(`SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
 			SET LOCAL tcp_keepalives_idle = 5; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3;
-			SELECT pg_advisory_xact_lock(hashtext('sealed office'))`,
+			SELECT pg_advisory_xact_lock(hashtext('sealed office'))`)
+		},
 		// The one row of office has no key, and a table that is published for logical replication cannot be updated without an identity.
 		atOpening: `DO $$ BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = 'office'::regclass) = 'd' THEN
 			ALTER TABLE office REPLICA IDENTITY FULL; END IF; END $$`,
@@ -72,8 +74,9 @@ var (
 		insert: "INSERT OR FAIL", // any error undoes the transaction, so SQLite need keep no journal to undo the statement
 		types: strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", "",
 			"{uncompressed totals}", "", "{clustered}", "WITHOUT ROWID", "{each offset}", "json_each(p.offsets)"),
-		hasSchema: `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
-		parameter: func(int) string { return "?" },
+		hasSchema:     `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
+		parameter:     func(int) string { return "?" },
+		beforeWriting: (*view).stamp,
 		among: func(positions []int64) (string, any) {
 			array, _ := json.Marshal(positions) // integers always encode
 			return `position IN (SELECT value FROM json_each($1))`, string(array)
@@ -97,6 +100,8 @@ type Books struct {
 	readers *sql.DB
 	prober  *sql.DB // apart too, so that no crowd passes for a database that hangs
 	ledger  digest.Hash
+
+	staleLog string // where Open has moved a log of SQLite's that did not fit the file, if it has
 
 	reading   *semaphore.Weighted // the readers' connections
 	returns   returns

@@ -198,6 +198,15 @@ func newModel(t *testing.T, m *markettest.Market, trades []*client.Trade) *model
 	return o
 }
 
+func (o *model) refusedOf(member string) (count uint64) {
+	for _, v := range o.verdicts {
+		if (v.Kind == energy.KindRefused || v.Kind == energy.KindMalformed) && (v.Author == member || v.To == member) {
+			count++
+		}
+	}
+	return count
+}
+
 // cells are the numbers of a statement that are not zero, each under a name.
 type cells map[string]*big.Int
 
@@ -283,6 +292,9 @@ func TestStatementsAndCorrectionsAgreeWithTheRules(t *testing.T) {
 		for _, p := range []office.Period{days(time.October, 1, 1, 0), days(time.November, 1, 1, 0), quarters, own} {
 			lines, summary := statement(t, b, p)
 			want := office.Summary{AsOf: 900, Refused: now.kinds[energy.KindRefused] + now.kinds[energy.KindMalformed], Lost: now.kinds[energy.KindWrittenOff]}
+			if p.Member != "" {
+				want.Refused = now.refusedOf(p.Member)
+			}
 			want.Through, want.Without, want.StillWithout, want.Lacks = 900, lostAmong(trades), lostAmong(trades), lostAmong(trades)
 			if !cellsOf(lines).equal(now.cells(p)) || *summary != want {
 				t.Errorf("%+v: the statement is wrong, or %+v is not %+v", p, summary, want)

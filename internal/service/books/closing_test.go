@@ -105,3 +105,20 @@ func TestAnInboxNamesWhatHasReturnedBehindItsCursor(t *testing.T) {
 		}
 	}
 }
+
+func TestAMembersStatementCountsNoRefusedTradeOfOthers(t *testing.T) {
+	m := markettest.New(t, names...)
+	refused := func(author, to string) *client.Trade {
+		return m.Trade(author, to, m.Deal(markettest.Terms("ann", "007", 1)).Body)
+	}
+	trades := markettest.Number(1, refused("bob", "ann"), refused("bob", "cho"), refused("ann", "bob"))
+	b, p := open(t, markettest.Databases["SQLite"](t), m, trades...), days(time.June, 1, 1, 0)
+	for member, want := range map[string][3]uint64{"": {1, 2, 3}, "ann": {1, 1, 2}, "cho": {0, 1, 1}, "007": {}} {
+		for i := range want {
+			p.Member, p.AsOf = member, uint64(i+1)
+			if _, summary := statement(t, b, p); summary.Refused != want[i] {
+				t.Errorf("as of %d, %q is told of %d refused trades, not %d", p.AsOf, member, summary.Refused, want[i])
+			}
+		}
+	}
+}

@@ -47,6 +47,9 @@ func (b *Books) connectSQLite(database string) error {
 	if err != nil {
 		return err
 	}
+	if b.staleLog, err = setStaleLogAside(path); err != nil {
+		return err
+	}
 	// Temporary tables stay in memory. They hold prices, and a container may have no folder for them.
 	file := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(60000)&_pragma=temp_store(memory)"
 	// A power cut may undo the last commits, each of them whole. Those trades are then read again.

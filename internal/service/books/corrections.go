@@ -3,6 +3,7 @@ package books
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -69,13 +70,33 @@ func (r *bill) open(v *view, p office.Period, through uint64) error {
 		Lost: r.closed.without.Len(), Returned: r.closed.without.Minus(r.corrected.without).Len(),
 		LostSince: r.corrected.without.Minus(officeapi.Through(r.closed.asOf)).Len(),
 	}
-	for _, position := range refused {
-		if r.closed.has(position) {
-			r.summary.Refused++
-		}
+	if err := r.countRefused(v, refused); err != nil {
+		return err
 	}
 	r.index, err = v.index()
 	return err
+}
+
+// countRefused counts only its own for one member. Two neighbouring closings would otherwise tell it the verdict of anybody's trade.
+func (r *bill) countRefused(v *view, refused []int64) (err error) {
+	slices.Sort(refused)
+	var own []int64
+	var listedTo int64 // own is of the stretch that ends here
+	for _, position := range refused {
+		if !r.closed.has(position) {
+			continue
+		}
+		if r.member != "" && position > listedTo {
+			listedTo = lastOf(position >> stretchBits)
+			if own, err = v.ownPositions(r.member, position, listedTo); err != nil {
+				return err
+			}
+		}
+		if _, isOwn := slices.BinarySearch(own, position); isOwn || r.member == "" {
+			r.summary.Refused++
+		}
+	}
+	return nil
 }
 
 // compare returns the comparison of two closings, for the bill's period and member.

@@ -81,6 +81,9 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		defer b.Close()
 		b.Zone = c.Location()
 		opened.Store(b)
+		if b.staleLog != "" {
+			log.Warn("the database's file has been replaced, as by a backup, so the log of the one before it was set aside", "file", b.staleLog)
+		}
 		if unchecked := b.unchecked.Load(); unchecked > 0 {
 			log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)
 		}

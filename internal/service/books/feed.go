@@ -210,8 +210,11 @@ func (f *feed) keptAfter(number uint64) (_ *watchers.News, arrived <-chan struct
 
 // Admit implements watchers.Source.
 func (f *feed) Admit(ctx context.Context, key client.PublicKey) (watchers.Admission, error) {
-	caller, ref, err := f.tips.holder(ctx, key)
-	return watchers.Admission{Member: caller.Name, Roster: ref.Number}, err
+	caller, err := f.tips.admit(ctx, key)
+	if err != nil {
+		return watchers.Admission{}, err
+	}
+	return watchers.Admission{Member: caller.card.Name, Roster: caller.tip.Roster.Number}, nil
 }
 
 // Page implements watchers.Source.

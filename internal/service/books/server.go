@@ -11,11 +11,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wire"
@@ -25,17 +23,6 @@ import (
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/service/books/proofs"
 	"tidewater.example/sealed/office"
-)
-
-const (
-	// maxRequest is what a connection may send after its handshake. It carries one call, which may name hundreds of spans of written-off trades.
-	maxRequest = 32 << 10
-	// maxMemberCalls bounds one member's calls under way, so that it cannot take all of the database's connections.
-	maxMemberCalls = 4
-	// readTimeout is how long a caller has for its handshake and its request, and the dealers to say who may call.
-	readTimeout = 10 * time.Second
-	// maxWait bounds how long a call may wait for the books to catch up.
-	maxWait = 10 * time.Minute
 )
 
 // Run is the office of a member whose grants cover the whole ledger. It follows the ledger into
@@ -67,8 +54,8 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 		json.NewEncoder(w).Encode(officeapi.Frame[any, any]{Code: code.Malformed, Message: "the office has no such call"})
 	})
 	web := &http.Server{
-		Handler: mux, ReadTimeout: readTimeout, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: api.ConnContext,
+		Handler: mux, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: connContext,
 	}
 	web.SetKeepAlivesEnabled(false)
 	settings := pin.Server(m.Keys().Signer())
@@ -110,17 +97,6 @@ func (b *Books) checkLastTrade(ctx context.Context, m *client.Member) error {
 	return err
 }
 
-// limited is a listener whose connections can each send a handshake and one request.
-type limited struct{ net.Listener }
-
-func (l limited) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return pin.Limit(conn, pin.FromClient+maxRequest), nil
-}
-
 type server struct {
 	member  *client.Member
 	books   *Books
@@ -144,81 +120,6 @@ func newServer(ctx context.Context, m *client.Member, b *Books, log *slog.Logger
 	}
 }
 
-// A method answers one call of a member, for books that have reached the request's position.
-type method[Query, Item, End any] func(ctx context.Context, caller client.Card, r *officeapi.Request[Query], each func(*Item) error) (*End, error)
-
-func handle[Query, Item, End any](s *server, answer method[Query, Item, End]) http.HandlerFunc {
-	type frame = officeapi.Frame[Item, End]
-	return func(w http.ResponseWriter, r *http.Request) {
-		began := time.Now()
-		request, err := decodeRequest[Query](r)
-		out := newAnswerWriter(w, s.books.answering)
-		defer out.close()
-		var end *End
-		if err == nil {
-			end, err = admit(s, r, request, answer, func(item *Item) error { return out.write(frame{Item: item}) })
-		}
-		s.metrics.noteCall(r.Context(), r.URL.Path, began, err)
-		if refusal, ok := errors.AsType[*code.Error](err); ok {
-			out.write(frame{Code: refusal.Code, Message: refusal.Message})
-		} else if err == nil {
-			out.write(frame{End: end})
-		} else if r.Context().Err() == nil {
-			s.log.Error("failed to answer a call", "path", r.URL.Path, "error", err)
-			out.write(frame{Code: code.Unavailable, Message: "the office's database failed"})
-		}
-	}
-}
-
-func decodeRequest[Query any](r *http.Request) (*officeapi.Request[Query], error) {
-	request, decoder := new(officeapi.Request[Query]), json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(request); err != nil || decoder.More() {
-		return nil, code.Malformed.Errorf("the request is not one JSON object of the right form")
-	}
-	return request, nil
-}
-
-// admit answers a call if its key is a member's under the roster in force.
-func admit[Query, Item, End any](s *server, r *http.Request, request *officeapi.Request[Query], answer method[Query, Item, End], each func(*Item) error) (*End, error) {
-	if request.Ledger != s.member.Ledger().ID() {
-		return nil, code.BadConfig.Errorf("the office keeps another ledger's books")
-	}
-	key, err := pin.Key(*r.TLS)
-	if err != nil {
-		return nil, err
-	}
-	caller, _, err := s.tips.holder(r.Context(), key)
-	if err != nil {
-		return nil, err
-	}
-	defer api.ServingMember(r.Context(), key)()
-	underWay := s.countCall(key, 1)
-	defer s.countCall(key, -1)
-	if underWay > maxMemberCalls {
-		return nil, code.Overloaded.Errorf("%s has %d calls under way; wait for one", caller.Name, maxMemberCalls)
-	}
-	waiting, cancel := context.WithTimeout(r.Context(), time.Duration(min(max(request.WaitMs, 0), maxWait.Milliseconds()))*time.Millisecond)
-	defer cancel()
-	if !s.books.AwaitMigration(waiting) {
-		return nil, s.books.Provisionally(r.Context(), s.member, request.Through, func(ctx context.Context) error {
-			_, err := answer(ctx, caller, request, each)
-			return err
-		})
-	}
-	if err := s.books.Await(waiting, request.Through); err != nil {
-		return nil, err
-	}
-	return answer(r.Context(), caller, request, each)
-}
-
-func (s *server) countCall(key client.PublicKey, change int) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.calls[key] += change
-	return s.calls[key]
-}
-
 func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Request[office.Query], each func(*office.Entry) error) (*office.Gap, error) {
 	page, err := s.books.Inbox(ctx, caller.Name, r.Query, r.Through)
 	for i := 0; err == nil && i < len(page); i++ {
@@ -237,10 +138,13 @@ func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Req
 // billing returns the method that answers for a period, to a caller who may see it.
 func billing[Item any](s *server, answer func(context.Context, office.Period, uint64, func(*Item) error) (*office.Summary, error)) method[office.Period, Item, office.Summary] {
 	return func(ctx context.Context, caller client.Card, r *officeapi.Request[office.Period], each func(*Item) error) (*office.Summary, error) {
-		if err := s.authorize(ctx, caller, r); err != nil {
+		s.awaitRetry()
+		if err := s.authorize(ctx, caller, r); err != nil { // after the last wait, in which a grant may have been revoked
 			return nil, err
 		}
-		s.awaitRetry()
+		if r.Query.Member == "" { // a month is being closed, and a backup is likely to follow at once
+			s.books.copyLog(ctx) // Books.checkpoint reports a failure, and tries again
+		}
 		return answer(ctx, r.Query, r.Through, each)
 	}
 }

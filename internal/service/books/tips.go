@@ -126,6 +126,13 @@ func (t *tips) date(ctx context.Context) error {
 	}
 }
 
+// last returns the latest tip, or nil.
+func (t *tips) last() *provenTip {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.latest
+}
+
 // time returns that of the latest tip, or zero.
 func (t *tips) time() time.Time {
 	t.mu.Lock()
@@ -164,20 +171,6 @@ func (t *tips) reached(position uint64) (tip *provenTip) {
 		tip, t.unreached = t.unreached[0], t.unreached[1:]
 	}
 	return tip
-}
-
-// holder returns the card that has a key under the roster in force. The roster at hand may not know yet that a stolen key was retired.
-func (t *tips) holder(ctx context.Context, key client.PublicKey) (client.Card, client.RosterRef, error) {
-	tip, err := t.fresh.get(ctx)
-	if err != nil {
-		return client.Card{}, client.RosterRef{}, code.Unavailable.Errorf("the office cannot learn which roster is in force (%s)", code.Of(err))
-	}
-	card, _ := tip.roster.ByKey(key)
-	caller, holds := tip.roster.Holder(card.Name, tip.Roster.Number)
-	if !holds || caller.Sign != key {
-		return client.Card{}, client.RosterRef{}, code.UnknownMember.Errorf("the office does not find this key on the roster in force")
-	}
-	return caller, tip.Roster, nil
 }
 
 // writtenOff returns the spans that are written off as of the latest tip, of which there must be one. It asks only after a decree.

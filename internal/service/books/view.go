@@ -83,8 +83,8 @@ func (v *view) run(db *sql.DB, writes bool, do func(*view) error) (err error) {
 		return err
 	}
 	defer v.tx.Rollback()
-	if writes && v.dialect.beforeWriting != "" {
-		if err := v.exec(v.dialect.beforeWriting); err != nil {
+	if writes {
+		if err := v.dialect.beforeWriting(v); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,36 @@
+# Backups of the office's SQLite file
+
+## The problem
+
+An office's database can be the only copy of a trade that the ledger has written off. Testers showed that the plainest backup failed both ways:
+a copy of the file [had no tables](bugs/1602-a-copy-of-the-offices-file-had-no-tables.md), and a sound copy [was ruined by its restore](bugs/1603-a-restore-after-a-crash-ruined-the-backup.md).
+Both come from the write-ahead log, which is a second file that nobody was told of.
+
+## Keeping the file up to date
+
+The log is copied a second after a commit. A passive checkpoint stops at the oldest reader, so the office reads its result, and repeats it until every frame is copied.
+A statement of all members copies it first, since a closing is when people make a backup. A copy that is taken during a checkpoint can still be torn. No program can prevent that, so the guide stops the office, or uses SQLite's own backup.
+
+A rollback journal would keep the file current by itself. It was not tried: its readers block the writer, and a month's statement would hold up every watch.
+
+## Telling whose log it is
+
+These options were weighed by reading, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Tell people to remove the log. | Whoever forgets loses the backup, and whoever removes it without a restore may tear the file. |
+| Never replay a log. | A crash during a checkpoint leaves a file that only its log makes whole. |
+| Remember the file's inode. | `cp` over the file keeps the inode. |
+| Check the whole database after a crash, before any checkpoint. | It reads every page at each such start, and a large office has hundreds of gigabytes. |
+| Count commits in the header. | Two offices that were restored from one backup reach the same count with different pages. |
+| A chain of random stamps in the header. | Chosen. |
+
+Each commit puts a random number into `user_version`, and the identity of the header before it into `application_id`. So the log names the file that it began from, and each state that a checkpoint can have left.
+The identity includes the schema's cookie. Without it, a copy by `VACUUM INTO` would have the log's last stamp and another layout, and that is just the backup that a quiet office is likely to have.
+
+A log that does not fit is renamed, and never removed. If the judgement were ever wrong, moving it back undoes it.
+
+## What is left
+
+A log that 0.4.0 left has no stamps. Beside a backup that has none either, SQLite replays it as before. The changelog gives the step.
