@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/crypto/vault"
 	"tidewater.example/sealed/internal/protocol/committee"
@@ -138,17 +139,16 @@ func (l *Dealings) Code(c *wire.Codec) {
 	wire.Each(c, (*[][]byte)(l), quorum.MaxSeats, func(dealing *[]byte) { c.Bytes(dealing, MaxDealing) })
 }
 
-type file struct {
+// A fileHead is all of a file but the list of dealings.
+type fileHead struct {
 	ledger    digest.Hash
 	committee []byte
-	dealings  Dealings
 }
 
-func (f *file) Code(c *wire.Codec) {
+func (f *fileHead) Code(c *wire.Codec) {
 	codeHeading(c, "sealed deposit\n")
 	f.ledger.Code(c)
 	c.Bytes(&f.committee, ledger.MaxProvenCommittee)
-	f.dealings.Code(c)
 }
 
 // codeHeading codes the line that tells a person what a file is, and the version.
@@ -163,13 +163,21 @@ func codeHeading(c *wire.Codec, heading string) {
 
 // Encode returns the content of a deposit's file.
 func (d *Deposit) Encode() []byte {
-	return wire.Marshal(&file{d.ledger, d.Committee.Encode(), d.Except(0)})
+	return wire.Append(wire.Marshal(&fileHead{d.ledger, d.Committee.Encode()}), new(d.Except(0)))
 }
 
 // Parse checks a file of a ledger. It leaves out the dealings that are damaged, since the rest may well be enough.
 func Parse(g *genesis.Genesis, data []byte) (*Deposit, error) {
-	var f file
-	if err := wire.Unmarshal(data, &f); err != nil {
+	var f fileHead
+	var rest []byte
+	err := wire.Unmarshal(data, wire.Func(func(c *wire.Codec) {
+		f.Code(c)
+		if c.More() {
+			rest = make([]byte, len(data)-len(wire.Marshal(&f)))
+			c.Fixed(rest)
+		}
+	}))
+	if err != nil {
 		return nil, code.Malformed.Errorf("it is not a deposit: %v", err)
 	}
 	v := ledger.NewVerifier(g)
@@ -184,6 +192,20 @@ func Parse(g *genesis.Genesis, data []byte) (*Deposit, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = d.AddEach(f.dealings)
+	d.scan(rest)
 	return d, nil
+}
+
+// scan adds the valid dealings that lie anywhere in some bytes. All have one size and prove themselves,
+// so it needs none of the lengths between them, and a byte that is lost or added spoils only one.
+func (d *Deposit) scan(data []byte) {
+	n := d.Committee.Size()
+	size := len(wire.Marshal(&Dealing{Commitments: make([]group.Encoded, n.Threshold()), Sealed: make([]group.Scalar, n)}))
+	for len(data) >= size {
+		step, before := 1, d.dealers
+		if d.Add(data[:size]) == nil && d.dealers != before {
+			step = size
+		}
+		data = data[step:]
+	}
 }

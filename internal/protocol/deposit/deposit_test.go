@@ -214,6 +214,12 @@ func TestADamagedFileLosesOnlyTheDealingThatWasHit(t *testing.T) {
 	if _, err := deposit.Parse(ledgertest.New(t, 4).Genesis, data); err == nil {
 		t.Error("took a deposit of another ledger")
 	}
+	for at := len(data) - 1; at > len(data)-700; at -= 41 {
+		shorter, err := deposit.Parse(l.Genesis, slices.Delete(slices.Clone(data), at, at+1))
+		if err != nil || shorter.Dealers().Len() < 2 {
+			t.Fatalf("a file without byte %d of %d has too few dealings: %v", at, len(data), err)
+		}
+	}
 	data[len(data)-100] ^= 1
 	d, err = deposit.Parse(l.Genesis, data)
 	ok(t, err)
