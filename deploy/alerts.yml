@@ -205,8 +205,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The ledger has no audit key, so a third of any one committee can open every trade.", runbook: No audit key}
       - alert: SealedNoUsableDeposit
-        # One node that has a copy is enough, since the others get theirs from it.
-        expr: max(sealed_node_deposit_usable) == 0 and max(sealed_node_epoch) > 0
+        # One node that has a copy is enough, since the others get theirs from it. Each job is a ledger.
+        expr: max by (job) (sealed_node_deposit_usable) == 0 and max by (job) (sealed_node_epoch) > 0
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The ledger has no usable deposit, so a loss of the dealers' secrets may make every trade unreadable.", runbook: No usable deposit}

@@ -390,6 +390,18 @@ tests:
         eval_time: 75m
         exp_samples: [{labels: '{}', value: 1}]
 
+  # One ledger's deposit is of no use to another.
+  - interval: 1m
+    input_series:
+      - {series: 'sealed_node_epoch{job="sealed", instance="a"}', values: 1x70}
+      - {series: 'sealed_node_deposit_usable{job="sealed", instance="a"}', values: 0x70}
+      - {series: 'sealed_node_epoch{job="sealed-trial", instance="b"}', values: 1x70}
+      - {series: 'sealed_node_deposit_usable{job="sealed-trial", instance="b"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SealedNoUsableDeposit", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{job="sealed"}', value: 1}]
+
   # A burst is shed and retried.
   - interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/deposit"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
 )
@@ -22,7 +24,7 @@ import (
 type depositCommand struct {
 	genesisFlag
 	Out     string        `required:"" placeholder:"FILE" help:"The file to make. It is public; back it up with genesis."`
-	Timeout time.Duration `default:"1m" help:"How long to keep trying while the dealers have yet to deposit."`
+	Timeout time.Duration `default:"1m" help:"How long to keep trying while the dealers have yet to make the newest deposit."`
 }
 
 func (c *depositCommand) Run(ctx context.Context) error {
@@ -33,18 +35,9 @@ func (c *depositCommand) Run(ctx context.Context) error {
 
 func (c *depositCommand) write(ctx context.Context, out io.Writer) error {
 	return c.observe(func(o *status.Observer) error {
-		s, err := o.SettledSurvey(ctx)
+		d, report, err := awaitDeposit(ctx, o)
 		if err != nil {
 			return err
-		}
-		d, report := o.Deposit(ctx)
-		for d == nil && len(s.Committee.AuditEras) > 0 && retry.Sleep(ctx, 250*time.Millisecond) {
-			if again, r := o.Deposit(ctx); again != nil || ctx.Err() == nil { // an answer cut short says nothing
-				d, report = again, r
-			}
-		}
-		if d == nil {
-			return code.Unavailable.Errorf("the ledger has no whole deposit: %s", report.Problem)
 		}
 		if err := salvage.SaveDeposit(c.Out, d); err != nil {
 			return err
@@ -58,6 +51,44 @@ func (c *depositCommand) write(ctx context.Context, out io.Writer) error {
 		}
 		return nil
 	})
+}
+
+// awaitDeposit returns the deposit of the audit key that was set last. An earlier one is no answer, since it is the one being replaced.
+func awaitDeposit(ctx context.Context, o *status.Observer) (*deposit.Deposit, *status.DepositReport, error) {
+	var failure error
+	for {
+		s, err := o.SettledSurvey(ctx)
+		if err != nil {
+			return nil, nil, cmp.Or(failure, err)
+		}
+		d, report := o.Deposit(ctx)
+		err = checkNewest(len(s.Registry.AuditKeys), s.Committee.Committee, report)
+		if err == nil {
+			return d, report, nil
+		}
+		if failure == nil || ctx.Err() == nil { // an answer cut short says nothing
+			failure = err
+		}
+		if len(s.Registry.AuditKeys) == 0 || !retry.Sleep(ctx, 250*time.Millisecond) {
+			return nil, nil, failure
+		}
+	}
+}
+
+// checkNewest returns an error unless a report is of the last deposit that is due, given how often an audit key has been set.
+func checkNewest(keysSet int, sitting *committee.Committee, report *status.DepositReport) error {
+	const earlier = "If the ledger is lost, take that of epoch %d from the file deposit-%[1]d in any node's data folder"
+	switch epochs := deposit.Epochs(sitting); {
+	case keysSet > len(sitting.AuditEras) && report.Epoch == 0:
+		return code.Unavailable.Errorf("the committee that is to deposit has yet to take its seats; see `sealed status`, and run this again")
+	case keysSet > len(sitting.AuditEras):
+		return code.Unavailable.Errorf("the committee that is to make the new deposit has yet to take its seats; see `sealed status`, and run this again. "+earlier, report.Epoch)
+	case report.Epoch == 0:
+		return code.Unavailable.Errorf("the ledger has no whole deposit: %s", report.Problem)
+	case report.Epoch < epochs[0]:
+		return code.Unavailable.Errorf("the newest deposit is not whole; run this again, and if that does not help, see \"No usable deposit\" in the runbook. "+earlier, report.Epoch)
+	}
+	return nil
 }
 
 type depositFlags struct {
