@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -46,7 +47,13 @@ func (r *relay) AuditSecret(ctx context.Context, key group.Encoded) (*AuditSecre
 	if secret, ok := m.audit.open(m.keys, &record.Registry, key); ok {
 		return secret, nil
 	}
+	seemsLost := slices.Contains(record.AuditKeys, key) && record.HasLost(key) && len(record.WrittenOff) > 0
 	record, err = m.currentRegistry(ctx, r.gateway)
+	if errors.Is(err, code.Unconfirmed) && seemsLost {
+		// With no quorum, nothing shows that the key has not come back. So its trades count as unavailable, like those whose
+		// columns are lost, and any that are written off become gaps once every gateway has failed.
+		return nil, code.Unavailable.Errorf("no grant is known to carry audit key %s, and no quorum of dealers says whether that is still so", genesis.AuditKey.Format(key))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,24 +87,53 @@ func (m *Member) holdsGrant(r *genesis.Registry) bool {
 
 // AuditSecrets returns the audit keys that the member's grant carries, oldest first, and the public halves of
 // those that it lacks. It is for giving the authority back a key that it has lost: reading does not need it.
-// It goes by a tip that is proven during the call. For a member with no grant the error is ErrNotAuthorized.
+//
+// It goes by a tip that is proven during the call or, if the ledger has no quorum, by the last registry that a gateway proves.
+// For a member with no grant the error is ErrNotAuthorized. Beside any error, held has the keys that genesis sealed to the member.
 func (m *Member) AuditSecrets(ctx context.Context) (held []*AuditSecret, lacking [][32]byte, err error) {
-	record, err := withQuorum(ctx, m, m.currentRegistry)
+	founding := &m.ledger.genesis.Registry
+	r, err := m.latestRegistry(ctx)
+	if err == nil && !m.holdsGrant(r) {
+		err = code.NotAuthorized.Errorf("this member holds no grant, and only a grant carries the audit keys")
+	}
 	if err != nil {
-		return nil, nil, err
+		r = founding
 	}
-	if !m.holdsGrant(&record.Registry) {
-		return nil, nil, code.NotAuthorized.Errorf("this member holds no grant, and only a grant carries the audit keys")
-	}
-	for i, key := range record.AuditKeys {
-		if slices.Contains(record.AuditKeys[:i], key) {
+	for i, key := range r.AuditKeys {
+		if slices.Contains(r.AuditKeys[:i], key) {
 			continue
 		}
-		if secret, ok := record.OpenBox(m.keys, key); ok {
+		m.audit.open(m.keys, founding, key) // a grant that was issued again may lack a key that it once had
+		if secret, ok := m.audit.open(m.keys, r, key); ok {
 			held = append(held, secret)
-		} else {
+		} else if err == nil {
 			lacking = append(lacking, key)
 		}
 	}
-	return held, lacking, nil
+	return held, lacking, err
+}
+
+// latestRegistry returns the registry of a proven tip if it can. Otherwise it returns the latest that a gateway has proven
+// meanwhile, which may be from before the last decrees.
+func (m *Member) latestRegistry(ctx context.Context) (*genesis.Registry, error) {
+	var mu sync.Mutex
+	var latest *ledger.RegistryRecord
+	record, err := withQuorum(ctx, m, func(ctx context.Context, g *gateway) (*ledger.RegistryRecord, error) {
+		sealed, _, err := m.registry(ctx, g, new(ledger.Header))
+		mu.Lock()
+		if err == nil && (latest == nil || sealed.Decrees > latest.Decrees) {
+			latest = sealed
+		}
+		mu.Unlock()
+		return m.currentRegistry(ctx, g)
+	})
+	if err == nil {
+		return &record.Registry, nil
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if latest == nil {
+		return nil, err
+	}
+	return &latest.Registry, nil
 }

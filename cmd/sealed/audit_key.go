@@ -13,9 +13,12 @@ import (
 	"tidewater.example/sealed/internal/crypto/group"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/ops/authority"
+	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/ops/setup"
+	"tidewater.example/sealed/internal/ops/status"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/storage/profiles"
 )
 
 // An auditKey is the public half of an audit key, as an argument.
@@ -147,27 +150,85 @@ type memberExportAuditKeys struct {
 	Out     string        `required:"" placeholder:"DIR" help:"The folder to write a key file into for each."`
 }
 
+// granteesOf returns a profile's keys and those that it has replaced, any of which may have held a grant.
+func granteesOf(profile string) ([]*share.Keys, error) {
+	p, err := profiles.Load(profile)
+	if err != nil {
+		return nil, err
+	}
+	return append([]*share.Keys{p.Keys}, p.Former...), nil
+}
+
 func (c *memberExportAuditKeys) Run(ctx context.Context) error {
 	return c.with(func(m *client.Member) error {
-		held, lacking, err := m.WithTimeout(c.Timeout).AuditSecrets(ctx)
+		held, lacking, failure := m.WithTimeout(c.Timeout).AuditSecrets(ctx)
+		if failure != nil || len(lacking) > 0 {
+			// The registry forgets the boxes of a revoked grant, and a ledger that is lost may have no gateway.
+			found, all, err := c.searchDecrees(ctx)
+			held = append(held, found...)
+			if err == nil && len(held) > 0 {
+				lacking, failure = keysAs[[32]byte](all), nil
+			}
+		}
+		if failure == nil && len(held)+len(lacking) == 0 {
+			return code.NoAuditKey.Errorf("the ledger has no audit key; see `sealed authority propose set-audit-key --help`")
+		}
+		if failure != nil && (len(held) > 0 || !errors.Is(failure, code.NotAuthorized)) {
+			failure = fmt.Errorf("%w; so there may be other audit keys. If the ledger is lost, give this profile to `sealed salvage --profile`", failure)
+		}
+		return errors.Join(failure, c.exportAll(held, lacking))
+	})
+}
+
+// searchDecrees asks the nodes for every box that was ever sealed to the profile. It also returns all of the ledger's audit keys.
+func (c *memberExportAuditKeys) searchDecrees(ctx context.Context) (found []*share.AuditSecret, all []group.Encoded, _ error) {
+	p, err := profiles.Load(c.Profile)
+	if err != nil {
+		return nil, nil, err
+	}
+	grantees, err := granteesOf(c.Profile)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	err = genesisFlag{Genesis: p.Genesis}.observe(func(o *status.Observer) error {
+		found = salvage.OpenBoxes(grantees, o.Genesis.Boxes)
+		s, err := o.SettledSurvey(ctx)
 		if err != nil {
 			return err
 		}
-		if len(held)+len(lacking) == 0 {
-			return code.NoAuditKey.Errorf("the ledger has no audit key; see `sealed authority propose set-audit-key --help`")
-		}
+		all = s.Registry.AuditKeys
+		return o.Decrees(ctx, s.Registry.Link, func(d status.Ordered) bool {
+			found = append(found, salvage.OpenBoxes(grantees, d.Boxes)...)
+			return true
+		})
+	})
+	return found, all, err
+}
+
+// exportAll writes each key once, and fails for each wanted key that is not among them.
+func (c *memberExportAuditKeys) exportAll(held []*share.AuditSecret, wanted [][32]byte) error {
+	if len(held) > 0 {
 		if err := os.MkdirAll(c.Out, 0o700); err != nil {
 			return code.BadConfig.Errorf("--out: %v; name a folder that you may write to", err)
 		}
-		var failures []error
-		for _, secret := range held {
+	}
+	var failures []error
+	done := make(map[group.Encoded]bool)
+	for _, secret := range held {
+		if !done[secret.Public()] {
+			done[secret.Public()] = true
 			failures = append(failures, c.export(secret))
 		}
-		for _, key := range lacking {
+	}
+	for _, key := range wanted {
+		if !done[key] {
+			done[key] = true
 			failures = append(failures, code.NoAuditKey.Errorf("this member's grant carries no good copy of audit key %s; try another grant's holder", genesis.AuditKey.Format(key)))
 		}
-		return errors.Join(failures...)
-	})
+	}
+	return errors.Join(failures...)
 }
 
 // export writes one key's file, unless an earlier run has.

@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
-	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/protocol/genesis"
-	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/office"
 )
 
@@ -40,21 +38,15 @@ func (f billerFlags) withBiller(ctx context.Context, do func(biller) error) erro
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(f.Books); err != nil { // or Open would make empty books
-		return code.BadConfig.Errorf("--books: %v; give the file that `sealed salvage --books` wrote", err)
-	}
-	b, err := books.Open(ctx, f.Books, g.ID())
+	b, err := salvage.OpenBooks(ctx, f.Books, g.ID())
 	if err != nil {
 		return err
-	}
-	if b.Position() == 0 { // SQLite takes an empty file for an empty database
-		return errors.Join(code.BadConfig.Errorf("--books: %s has no trades; give a whole copy of the file that `sealed salvage --books` wrote", f.Books), b.Close())
 	}
 	return errors.Join(do(closedBooks{b}), b.Close())
 }
 
 // closedBooks answer as an office would, as of their last trade.
-type closedBooks struct{ books *books.Books }
+type closedBooks struct{ books *salvage.ClosedBooks }
 
 func (c closedBooks) Statement(ctx context.Context, p office.Period, each func(*office.Line) error) (*office.Summary, error) {
 	return askClosed(ctx, c, c.books.Statement, p, false, func(l *office.Line) error {
@@ -80,13 +72,8 @@ func (c closedBooks) Review(ctx context.Context, p office.Period, each func(*off
 // A question is a method of the books.
 type question[Item any] func(ctx context.Context, p office.Period, through uint64, each func(*Item) error) (*office.Summary, error)
 
-// askClosed refuses an answer that written-off trades may have left short, as an office's client does.
 func askClosed[Item any](ctx context.Context, c closedBooks, ask question[Item], p office.Period, corrects bool, each func(*Item) error) (*office.Summary, error) {
-	summary, err := ask(ctx, p, c.books.Position(), each)
-	if err != nil {
-		return nil, err
-	}
-	return summary, p.CheckLosses(summary, nil, corrects)
+	return c.books.Ask(ctx, p, corrects, func(through uint64) (*office.Summary, error) { return ask(ctx, p, through, each) })
 }
 
 func inZone(p office.Period, times ...*time.Time) {

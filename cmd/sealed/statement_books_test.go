@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
@@ -35,10 +36,14 @@ func TestSalvagedBooksThatLackATradeGiveNoStatementUntilItIsAccountedFor(t *test
 	m := markettest.New(t, "ann", "bob")
 	sold := m.Deal(markettest.Terms("ann", "bob", 500))
 	lost := &client.Trade{Entry: client.Entry{Time: sold.Time}, Roster: sold.Roster, WrittenOff: true}
-	b, err := books.Open(t.Context(), filepath.Join(t.TempDir(), "old.db"), m.Roster.Ledger)
+	path := filepath.Join(t.TempDir(), "old.db")
+	made, err := books.Open(t.Context(), path, m.Roster.Ledger)
+	check(t, err)
+	check(t, made.Follow(t.Context(), endedLedger{markettest.Number(1, sold, lost), m.Roster}))
+	check(t, made.Close())
+	b, err := salvage.OpenBooks(t.Context(), path, m.Roster.Ledger)
 	check(t, err)
 	defer b.Close()
-	check(t, b.Follow(t.Context(), endedLedger{markettest.Number(1, sold, lost), m.Roster}))
 
 	zone := time.FixedZone("east", 3600)
 	p := office.Days(markettest.Now.AddDate(0, 0, -1), 0, 3, zone)
@@ -50,7 +55,10 @@ func TestSalvagedBooksThatLackATradeGiveNoStatementUntilItIsAccountedFor(t *test
 	if _, err := (closedBooks{b}).Statement(t.Context(), p, keep); !errors.Is(err, client.ErrWrittenOff) {
 		t.Errorf("a statement that may be short gives %v", err)
 	}
-	lines, p.Without = nil, "2"
+	lines, p.Without, p.Member = nil, "2", "ann"
+	_, err = closedBooks{b}.Statement(t.Context(), p, keep)
+	check(t, err)
+	lines, p.Member = nil, ""
 	_, err = closedBooks{b}.Statement(t.Context(), p, keep)
 	check(t, err)
 	if len(lines) != 2 || lines[0].SoldWh.String() != "500" || lines[0].Start.Location() != zone {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/signing"
 )
 
@@ -61,14 +62,22 @@ func (fo *follower) offeredSeal(_ context.Context, from peer.Caller, s *ledger.S
 	if err := s.Header.Verify(head.Ledger, head.Committee, &s.Seal); err != nil {
 		return nil, fo.sources.blame(from.Key, "sealed", err)
 	}
-	for _, body := range signing.LockedBodies(fo.FS, fo.engineDir(), s.Header.Epoch, wire.Marshal(&s.Header)) {
-		// A copy that is damaged, or is being written, is no fault of the gateway's.
-		b := &ledger.Block{Header: s.Header, Seal: s.Seal}
-		if wire.Unmarshal(body, &b.Body) == nil && head.Check(b) == nil {
-			return nil, fo.takeOffered(from.Key, b)
-		}
+	if b := LockedBlock(fo.FS, fo.engineDir(), &head, s); b != nil {
+		return nil, fo.takeOffered(from.Key, b)
 	}
 	return nil, nil
+}
+
+// LockedBlock returns the block after a chain's tip, if a sealed header is of that block and the signing record in
+// engineDir has its body. A copy of the body that is damaged, or is being written, is passed over.
+func LockedBlock(fsys disk.FS, engineDir string, head *ledger.Chain, s *ledger.SealedHeader) *ledger.Block {
+	for _, body := range signing.LockedBodies(fsys, engineDir, s.Header.Epoch, wire.Marshal(&s.Header)) {
+		b := &ledger.Block{Header: s.Header, Seal: s.Seal}
+		if wire.Unmarshal(body, &b.Body) == nil && head.Check(b) == nil {
+			return b
+		}
+	}
+	return nil
 }
 
 // takeOffered checks and queues a block like one that was pulled.

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/storage/plain"
 )
@@ -22,9 +21,19 @@ func CheckRoster(r *client.Roster, t *client.Trade) error {
 	return nil
 }
 
+// CheckLastRoster returns an error unless a roster is the one under which a history ends, or a later one.
+// A new ledger that is founded on an earlier one would admit keys that were retired.
+func CheckLastRoster(r *client.Roster, end *End) error {
+	if !r.Covers(end.Roster) {
+		return code.StaleRoster.Errorf("--roster: every trade is salvaged, but the history ends under roster %d, and this is roster %d, which may list keys that were retired. "+
+			"Found no new ledger on it; get the last roster from the authority, a gateway or a member's fetched-roster.json", end.Roster.Number, r.Number)
+	}
+	return nil
+}
+
 // Post is Run into a new SQLite database of an office, so that the ledger's last months can be billed.
 // The file gets its name only once the run has succeeded, so nobody bills by books that stop at a gap.
-func (p Plan) Post(ctx context.Context, path string, roster *client.Roster) (end ledger.Header, _ error) {
+func (p Plan) Post(ctx context.Context, path string, roster *client.Roster) (end End, _ error) {
 	if _, err := os.Lstat(path); err == nil {
 		return end, code.BadConfig.Errorf("--books: %s exists and is never overwritten; choose another name, or move it away", path)
 	}
@@ -43,6 +52,9 @@ func (p Plan) Post(ctx context.Context, path string, roster *client.Roster) (end
 	if err := b.Close(); failure != nil || err != nil {
 		return s.end, errors.Join(failure, err)
 	}
+	if err := newRecord(&s.end, roster).write(ctx, draft); err != nil {
+		return s.end, err
+	}
 	if log, err := os.Stat(draft + "-wal"); err == nil && log.Size() > 0 {
 		return s.end, code.Internal.Errorf("the database was closed with part of its trades in its log; check the disk, and run this again")
 	}
@@ -56,7 +68,7 @@ func (p Plan) Post(ctx context.Context, path string, roster *client.Roster) (end
 type booksSource struct {
 	plan   Plan
 	roster *client.Roster
-	end    ledger.Header
+	end    End
 }
 
 var errNotWanted = errors.New("the books take no more trades")

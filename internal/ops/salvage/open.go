@@ -1,7 +1,10 @@
 package salvage
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,14 +16,53 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/ledger"
 )
 
 // Keys are the secrets that open trades.
 type Keys struct {
 	Vault group.Scalar
 	Audit []*share.AuditSecret
-	// LostAudit are the audit keys that nobody has any more. Their trades pass if they are written off.
+	// Grantees may have held a grant. The audit keys that were ever sealed to them are taken from genesis and the decrees.
+	Grantees []*share.Keys
+	// LostAudit are the audit keys that nobody has any more. Their trades count as written off.
 	LostAudit []group.Encoded
+}
+
+// auditSecrets returns the audit keys that were ever sealed to some grantees. That takes a pass over all blocks,
+// because a grant that was issued late carries the keys of earlier trades.
+func (r *Remains) auditSecrets(ctx context.Context, g *genesis.Genesis, grantees []*share.Keys) []*share.AuditSecret {
+	secrets := OpenBoxes(grantees, g.Boxes)
+	for b, err := range r.order(ctx, g) {
+		if err != nil {
+			break // the run itself reports that
+		}
+		for _, note := range b.Body.Notes {
+			if note.Decree != nil {
+				secrets = append(secrets, OpenBoxes(grantees, note.Decree.Boxes)...)
+			}
+		}
+	}
+	return secrets
+}
+
+// OpenBoxes returns the audit keys in those boxes that are sealed to any of some grantees. A box proves itself.
+func OpenBoxes(grantees []*share.Keys, boxes []genesis.Box) (secrets []*share.AuditSecret) {
+	if len(boxes) == 0 {
+		return nil
+	}
+	for _, grantee := range grantees {
+		_, own := grantee.GrantKey()
+		for _, box := range boxes {
+			if box.Grantee != own {
+				continue
+			}
+			if secret, ok := grantee.OpenBox(box.AuditKey, box.Sealed); ok {
+				secrets = append(secrets, secret)
+			}
+		}
+	}
+	return secrets
 }
 
 // A lock is what opens the trades of one audit key.
@@ -42,7 +84,8 @@ func (k *Keys) lockOf(c *committee.Committee) (*lock, error) {
 	if i := slices.IndexFunc(k.Audit, func(s *share.AuditSecret) bool { return s.Public() == key }); i >= 0 {
 		l.recipient = k.Audit[i].Recipient()
 	} else if key != (group.Encoded{}) {
-		l.lacking = code.NoAuditKey.Errorf("it was saved under audit key %s; name that key's file with --audit-key", genesis.AuditKey.Format(key))
+		l.lacking = code.NoAuditKey.Errorf("it was saved under audit key %s; name that key's file with --audit-key, or the profile of a grant's holder with --profile. "+
+			"Only if nobody has the key, name it with --lost-audit-key", genesis.AuditKey.Format(key))
 		l.lost = slices.Contains(k.LostAudit, key)
 	}
 	return l, err
@@ -60,34 +103,39 @@ type job struct {
 	done     chan struct{}
 	trades   []*client.Trade
 	unopened error // why the trades have nothing but their entries
-	lost     bool  // a write-off would excuse that
-	err      error // why there are no trades at all
+	unlisted bool  // no manifest lists them, so they lack their IDs too
+	err      error // a fault of this program
 }
 
 func (j *job) run() {
 	defer close(j.done)
 	entry, first := &j.block.Body.Entries[j.entry], j.block.FirstOf(j.entry)
 	m := j.manifest()
-	if m == nil {
-		j.err = code.Damaged.Errorf("no folder has a good manifest of the batch at position %d, in block %d; add more folders and archives, or pass over it with --from %d",
-			first, j.block.Header.Height, first+uint64(entry.Counted.Len()))
-		return
-	}
 	saved := time.UnixMilli(int64(j.block.Header.TimeMs)).UTC()
 	var indexes []int
 	for index, position := range entry.Positions(first) {
 		indexes = append(indexes, index)
-		j.trades = append(j.trades, &client.Trade{Entry: client.Entry{Position: position, ID: m.ID(index), Time: saved}, Roster: j.block.Header.Roster})
+		t := &client.Trade{Entry: client.Entry{Position: position, Time: saved}, Roster: j.block.Header.Roster}
+		if m != nil {
+			t.ID = m.ID(index)
+		}
+		j.trades = append(j.trades, t)
+	}
+	if m == nil {
+		j.unlisted = true
+		j.unopened = code.Damaged.Errorf("no folder has a good manifest of its batch, in block %d; add more folders and archives%s", j.block.Header.Height, j.lastResort())
+		return
 	}
 	ciphertexts, err := j.ciphertexts(m)
-	switch {
-	case err != nil:
-		j.unopened, j.lost = err, true
-	case j.lock.lacking != nil:
-		j.unopened, j.lost = j.lock.lacking, j.lock.lost
-	default:
+	j.unopened = cmp.Or(err, j.lock.lacking)
+	if j.unopened == nil {
 		j.err = j.open(m, indexes, ciphertexts)
 	}
+}
+
+// lastResort ends the advice for a batch that cannot be opened.
+func (j *job) lastResort() string {
+	return fmt.Sprintf(". If nothing helps, give those trades up with --without %v", ledger.Span{First: j.trades[0].Position, Last: j.trades[len(j.trades)-1].Position})
 }
 
 func (j *job) manifest() *batch.Manifest {
@@ -116,7 +164,8 @@ func (j *job) ciphertexts(m *batch.Manifest) ([][]byte, error) {
 			}
 		}
 	}
-	return nil, code.Damaged.Errorf("the folders have good columns of %d pools for it, and it takes %d; add other pools' folders and archives", seats.Len(), j.scope.Size.Threshold())
+	return nil, code.Damaged.Errorf("the folders have good columns of %d pools for it, and it takes %d; add other pools' folders and archives, and the dealers' folders `spares`%s",
+		seats.Len(), j.scope.Size.Threshold(), j.lastResort())
 }
 
 // open gives each trade its verdict. The key and the ciphertext are beyond doubt, so a trade that fails is its author's fault.
@@ -129,7 +178,8 @@ func (j *job) open(m *batch.Manifest, indexes []int, ciphertexts [][]byte) error
 	points, valid, shared := make([]group.Point, len(indexes)), make([]bool, len(indexes)), make([]group.Encoded, len(indexes))
 	group.DecodeEach(encoded, points, valid)
 	if i := slices.Index(valid, false); i >= 0 {
-		return code.BadBatch.Errorf("a quorum acknowledged trade %d, whose point is not in the group; pass over its batch with --from", j.trades[i].Position)
+		j.unopened = code.BadBatch.Errorf("a quorum acknowledged trade %d, whose point is not in the group%s", j.trades[i].Position, j.lastResort())
+		return nil
 	}
 	group.MulEach(j.lock.vault, points, shared)
 	for i := range attempts {

@@ -58,6 +58,9 @@ func (r *Remains) next(ctx context.Context, chain *ledger.Chain) (found *ledger.
 		return nil, code.BadBlock.Errorf("there are different blocks %d in %s, so a folder is false or the order has forked; "+
 			"keep every folder, and salvage each branch from its own", height, strings.Join(slices.Sorted(maps.Values(holders)), " and "))
 	}
+	if found == nil {
+		found = r.locks.next(chain)
+	}
 	if found == nil && r.claimed >= height {
 		return nil, code.Damaged.Errorf("no folder has a good copy of block %d, which follows position %d, but %s goes on to block %d; "+
 			"add more folders and archives, or give --to %[2]d if you know that one to be false", height, last, r.claimant, r.claimed)
@@ -65,17 +68,34 @@ func (r *Remains) next(ctx context.Context, chain *ledger.Chain) (found *ledger.
 	return found, nil
 }
 
-// writtenOff returns the positions that the authority has written off, in as much of the order as is left.
-func (r *Remains) writtenOff(ctx context.Context, g *genesis.Genesis) (lost ledger.Spans) {
-	for b, err := range r.order(ctx, g) {
-		if err != nil {
-			break // the run itself reports that, if it gets so far
-		}
-		for _, note := range b.Body.Notes {
-			if d := note.Decree; d != nil && d.Act == ledger.WriteOff {
-				lost = lost.With(d.Lost...)
-			}
+// An End is how the history ends, as far as it can be read.
+type End struct {
+	ledger.Header              // of its last block
+	WrittenOff    ledger.Spans // by the authority, at any time
+	Lacks         ledger.Spans // the trades that a run gave as written off
+	// Cut says why the history cannot be read to an end that some folder shows a sign of. It is nil if it can.
+	Cut error
+}
+
+// Last returns the position of the history's last trade.
+func (e *End) Last() uint64 { return e.End() - 1 }
+
+func (e *End) add(b *ledger.Block) {
+	e.Header = b.Header
+	for _, note := range b.Body.Notes {
+		if d := note.Decree; d != nil && d.Act == ledger.WriteOff {
+			e.WrittenOff = e.WrittenOff.With(d.Lost...)
 		}
 	}
-	return lost
+}
+
+// end takes a pass over all blocks.
+func (r *Remains) end(ctx context.Context, g *genesis.Genesis) (end End) {
+	for b, err := range r.order(ctx, g) {
+		end.Cut = err
+		if err == nil {
+			end.add(b.Block)
+		}
+	}
+	return end
 }

@@ -3,6 +3,7 @@ package salvage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -24,6 +25,7 @@ type Plan struct {
 
 	From, To uint64            // positions; zero for no bound
 	Receipts []*client.Receipt // verified; each must be found at its position, and without To one must be of the last block that has trades
+	Without  ledger.Spans      // trades that count as written off if they cannot be opened, since a lost ledger takes no decree
 }
 
 // A run is a Plan under way.
@@ -34,47 +36,52 @@ type run struct {
 	locks      map[group.Encoded]*lock // by audit key
 	listed     map[batch.ID]uint64     // the first height of each batch of the epoch
 	queue      []*job                  // begun, and not yet reported
+	lacks      ledger.Spans            // reported as written off
 	writtenOff *ledger.Spans           // nil until it is needed, because it takes a pass over all blocks
 
 	traded, receipted uint64 // the heights of the last block that has trades, and of the last that has a receipt's trade
 }
 
-// Run hands take each trade in order, as settlement would give it. It returns the header of the last block that it came to.
-func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end ledger.Header, err error) {
+// Run hands take each trade in order, as settlement would give it. It reads the blocks after To too, so that it can say how the history ends.
+func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end End, err error) {
 	p.Receipts = slices.SortedFunc(slices.Values(p.Receipts), func(a, b *client.Receipt) int { return cmp.Compare(a.Position, b.Position) })
 	for _, receipt := range p.Receipts {
 		if !p.wants(receipt.Position, receipt.Position) {
 			return end, code.BadConfig.Errorf("--receipt: that of position %d is outside --from and --to; leave it out", receipt.Position)
 		}
 	}
+	p.Remains.locks.addSeals(p.Receipts)
+	if len(p.Keys.Grantees) > 0 {
+		p.Keys.Audit = slices.Concat(p.Keys.Audit, p.Remains.auditSecrets(ctx, p.Genesis, p.Keys.Grantees))
+	}
 	r := &run{Plan: p, take: take, locks: make(map[group.Encoded]*lock), listed: make(map[batch.ID]uint64)}
 	defer func() {
+		end.Lacks = r.lacks
 		for _, j := range r.queue {
 			<-j.done // it reads from the Remains
 		}
 	}()
-	end = ledger.NewChain(p.Genesis).Tip
-	var gap error
+	end.Header = ledger.NewChain(p.Genesis).Tip
 	for b, err := range p.Remains.order(ctx, p.Genesis) {
 		if err != nil {
-			gap = err
+			end.Cut = err
 			break
 		}
-		end = b.Header
+		end.add(b.Block)
 		if end.Trades > 0 {
 			r.traded = end.Height
 		}
 		if err := r.begin(ctx, b); err != nil {
 			return end, err
 		}
-		if p.To != 0 && end.End() > p.To {
-			break
-		}
 	}
 	if err := r.reportUntil(ctx, 0); err != nil {
 		return end, err
 	}
-	return end, cmp.Or(gap, r.unreached(&end))
+	if short := p.To == 0 || end.Last() < p.To; end.Cut != nil && (short || ctx.Err() != nil) {
+		return end, end.Cut
+	}
+	return end, r.unreached(&end.Header)
 }
 
 func (p *Plan) wants(first, last uint64) bool { return last >= p.From && (p.To == 0 || first <= p.To) }
@@ -155,6 +162,9 @@ func (r *run) report(ctx context.Context, j *job, t *client.Trade) error {
 		return nil
 	}
 	for ; len(r.Receipts) > 0 && r.Receipts[0].Position == t.Position; r.Receipts = r.Receipts[1:] {
+		if j.unlisted {
+			t.ID = r.Receipts[0].ID
+		}
 		if receipt := r.Receipts[0]; receipt.ID != t.ID || receipt.Height != j.block.Header.Height {
 			return code.BadReceipt.Errorf("position %d has trade %v in block %d, but a receipt has trade %v there, in block %d; the order has forked, or that receipt is forged",
 				t.Position, t.ID, j.block.Header.Height, receipt.ID, receipt.Height)
@@ -162,17 +172,25 @@ func (r *run) report(ctx context.Context, j *job, t *client.Trade) error {
 		r.receipted = j.block.Header.Height
 	}
 	if j.unopened != nil {
-		if !j.lost || !r.isWrittenOff(ctx, t.Position) {
+		if !r.isExcused(ctx, j, t.Position) {
 			return fmt.Errorf("trade %d cannot be opened, nor any up to %d: %w", t.Position, j.trades[len(j.trades)-1].Position, j.unopened)
 		}
 		t.WrittenOff = true
+		r.lacks = r.lacks.With(ledger.Span{First: t.Position, Last: t.Position})
 	}
 	return r.take(t)
 }
 
-func (r *run) isWrittenOff(ctx context.Context, position uint64) bool {
-	if r.writtenOff == nil {
-		r.writtenOff = new(r.Remains.writtenOff(ctx, r.Genesis))
+// isExcused reports whether a trade that cannot be opened passes as written off.
+func (r *run) isExcused(ctx context.Context, j *job, position uint64) bool {
+	trade := ledger.Span{First: position, Last: position}
+	switch {
+	case j.lock.lost || r.Without.Covers(trade):
+		return true
+	case errors.Is(j.unopened, code.NoAuditKey): // to forget a key's file is not to have lost the key
+		return false
+	case r.writtenOff == nil:
+		r.writtenOff = new(r.Remains.end(ctx, r.Genesis).WrittenOff)
 	}
-	return r.writtenOff.Covers(ledger.Span{First: position, Last: position})
+	return r.writtenOff.Covers(trade)
 }

@@ -265,7 +265,7 @@ func TestAGapInTheArchivesStopsTheRun(t *testing.T) {
 	w.expect(salvage.Plan{To: 1}, archives, w.all()[:1], "")
 }
 
-func TestOnlyAWriteOffExcusesATradeThatCannotBeOpened(t *testing.T) {
+func TestOnlyAWriteOffOrTheOperatorsWordExcusesATradeThatCannotBeOpened(t *testing.T) {
 	w := newWreck(t, ledgertest.New(t, 4))
 	w.order(w.offer(nil, 1))
 	lost := w.offer(nil, 2)
@@ -274,6 +274,8 @@ func TestOnlyAWriteOffExcusesATradeThatCannotBeOpened(t *testing.T) {
 	all := w.all()
 	w.expect(salvage.Plan{}, w.folders(0, 1), all[:1], code.Damaged)
 	w.expect(salvage.Plan{From: 4, To: 4}, w.folders(0, 1), all[3:], "")
+	w.expect(salvage.Plan{Without: ledger.Spans{{First: 2, Last: 2}}}, w.folders(0, 1), []string{all[0], "written off"}, code.Damaged)
+	w.expect(salvage.Plan{To: 4, Without: ledger.Spans{{First: 1, Last: 4}}}, w.folders(0, 1), []string{all[0], "written off", "written off", all[3]}, "")
 
 	// The fourth is written off too, and can be opened all the same.
 	w.decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 2, Last: 4}}})
@@ -289,7 +291,7 @@ func TestOnlyAWriteOffExcusesATradeThatCannotBeOpened(t *testing.T) {
 	folders := w.folders(0, 1)
 	w.expect(salvage.Plan{}, folders, want, code.NoAuditKey)
 	w.keys.LostAudit = []group.Encoded{key}
-	w.expect(salvage.Plan{}, folders, append(want, "written off"), code.NoAuditKey)
+	w.expect(w.witnessed(), folders, append(want, "written off", "written off"), "")
 }
 
 func TestEveryReceiptMustBeReached(t *testing.T) {
@@ -326,16 +328,18 @@ func TestAnEndThatNoReceiptShowsIsNotWhole(t *testing.T) {
 }
 
 // signAt gives a folder the signing record of a dealer that has voted at a height.
-func (w *wreck) signAt(folder string, height uint64) {
+func (w *wreck) signAt(folder string, height uint64) { w.sign(folder, ibft.Record{Height: height}) }
+
+func (w *wreck) sign(folder string, r ibft.Record) {
 	dir, key, chain := filepath.Join(folder, node.EngineDir), sign.PublicKey{1}, seal.Chain{Epoch: w.State.Committee.Epoch}
 	mark, err := watermark.Open(disk.OS, filepath.Join(w.t.TempDir(), "key"), chain.Ledger, key, watermark.Mark{})
 	ok(w.t, err)
 	defer mark.Close()
 	ok(w.t, errors.Join(mark.Begin(chain.Epoch), signing.Create(disk.OS, dir, chain.Epoch, key)))
-	s, _, err := signing.Open(signing.Config{FS: disk.OS, Dir: dir, Mirror: mark, Chain: chain, Key: key, Log: slog.New(slog.DiscardHandler)}, height)
+	s, _, err := signing.Open(signing.Config{FS: disk.OS, Dir: dir, Mirror: mark, Chain: chain, Key: key, Log: slog.New(slog.DiscardHandler)}, r.Height)
 	ok(w.t, err)
 	defer s.Close()
-	ok(w.t, s.Save(ibft.Record{Height: height}))
+	ok(w.t, s.Save(r))
 }
 
 func TestAHistoryThatEndsBeforeItsDealersVotesIsNotWhole(t *testing.T) {
