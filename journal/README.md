@@ -19,6 +19,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [keyed-form](keyed-form.md) | The bytes of version 4, how two forms of a trade live together, and what the new one costs. |
 | [audit-key](audit-key.md) | Why even a bad committee reads no price, how a grant carries the key, and what that costs. |
 | [deposit](deposit.md) | Why losing every dealer loses no trade, who can open the deposit, and how no order is saved on two ledgers. |
+| [what-salvage-knows](what-salvage-knows.md) | Why salvage reads a dealer's folder by the dealer's own code, what its books record, and how each party checks a new ledger's past. |
 | [the-committees-lease](the-committees-lease.md) | Why an idle member proves the tip before it splits, and why after five minutes. |
 | [short-receipts](short-receipts.md) | What a receipt can leave out, why no promise is weaker for that, and where the full one stays. |
 | [member-upgrade](member-upgrade.md) | How a member's old references stay saved once across the change to order keys. |

@@ -355,6 +355,7 @@ func (d *drill) succeed() {
 	founding, _, _ := strings.Cut(readFile(d.T, "../../docs/operators.md"), "\n## 5. ")
 	script := strings.NewReplacer(
 		"sealed genesis assemble ", "sealed genesis assemble --old-genesis run/genesis.json --old-roster run/roster.json ",
+		"sealed genesis check ", "sealed genesis check --old-genesis run/genesis.json --old-roster run/roster.json --old-ended "+time.Now().Format(time.RFC3339)+" ",
 		"grant-key --profile office", "grant-key --profile run/members/settlement",
 	).Replace(guide.Commands(founding))
 	script += fmt.Sprintf("month=%s start=%s\n", d.month.Format("2006-01"), d.month.Format(time.RFC3339)) + readFile(d.T, "testdata/drill.sh")

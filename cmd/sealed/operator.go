@@ -235,6 +235,7 @@ func (c *genesisDraw) Run() error {
 }
 
 type genesisCheck struct {
+	ownPredecessorFlags
 	Genesis     string   `required:"" xor:"file" placeholder:"FILE" help:"The ledger's genesis file."`
 	Terms       string   `required:"" xor:"file" placeholder:"FILE" help:"The terms, before the founders are drawn."`
 	AuditKey    string   `placeholder:"FILE" help:"For a holder of the authority: the file of the audit key, which the ledger must name and give to each grant."`
@@ -242,9 +243,9 @@ type genesisCheck struct {
 }
 
 func (c *genesisCheck) Run() error {
-	load, path := genesis.Load, c.Genesis
+	load, path, checkPredecessor := genesis.Load, c.Genesis, c.checkPredecessor
 	if c.Terms != "" {
-		load, path = setup.LoadTerms, c.Terms
+		load, path, checkPredecessor = setup.LoadTerms, c.Terms, c.checkTerms
 	}
 	g, err := load(path)
 	if err != nil {
@@ -253,6 +254,12 @@ func (c *genesisCheck) Run() error {
 	descriptors, err := loadDescriptors(c.Descriptors)
 	if err != nil {
 		return err
+	}
+	if err := checkPredecessor(g); err != nil {
+		return err
+	}
+	if c.Terms != "" && len(g.AuditKeys) > 0 && c.AuditKey == "" && len(descriptors) == 0 {
+		return code.BadConfig.Errorf("nothing of yours is given to check the terms against; an operator names its descriptor, and a holder of the authority gives --audit-key")
 	}
 	if c.AuditKey != "" {
 		secret, err := config.LoadAuditKey(c.AuditKey)

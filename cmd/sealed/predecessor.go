@@ -7,6 +7,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/ops/authority"
+	"tidewater.example/sealed/internal/ops/setup"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/storage/member"
 )
@@ -18,25 +19,63 @@ type predecessorFlags struct {
 	OldEnded   time.Time `placeholder:"TIME" help:"By when that ledger's last block is dated, if that is later than now. Orders that it may have saved are refused here."`
 }
 
-func (f predecessorFlags) addPredecessor(terms *genesis.Genesis) error {
-	if f.OldGenesis == "" {
-		if !f.OldEnded.IsZero() {
-			return code.BadConfig.Errorf("--old-ended: needs --old-genesis and --old-roster")
+func (f predecessorFlags) addPredecessor(terms *genesis.Genesis) (err error) {
+	terms.Predecessor, err = loadPredecessor(f.OldGenesis, f.OldRoster, f.OldEnded)
+	if terms.Predecessor != nil {
+		// No disk proves when a ledger ended, and too early a time would let an order be saved on both.
+		terms.Predecessor.EndedMs = uint64(max(time.Now().UnixMilli(), f.OldEnded.UnixMilli()))
+	}
+	return err
+}
+
+// loadPredecessor verifies an old ledger's files. It returns nil if none are named, and leaves the end unset.
+func loadPredecessor(genesisPath, rosterPath string, ended time.Time) (*genesis.Predecessor, error) {
+	if genesisPath == "" {
+		if !ended.IsZero() {
+			return nil, code.BadConfig.Errorf("--old-ended: needs --old-genesis and --old-roster")
 		}
-		return nil
+		return nil, nil
 	}
-	old, err := genesis.Load(f.OldGenesis)
+	old, err := genesis.Load(genesisPath)
 	if err != nil {
+		return nil, err
+	}
+	roster, err := member.LoadRoster(rosterPath, old)
+	if err != nil {
+		return nil, err
+	}
+	return &genesis.Predecessor{Ledger: old.ID(), Roster: roster.Digest()}, nil
+}
+
+// ownPredecessorFlags are what a party knows by itself of the ledger that a new one follows.
+type ownPredecessorFlags struct {
+	OldGenesis string    `and:"old" placeholder:"FILE" help:"If the ledger follows one that has ended: your own copy of that one's genesis."`
+	OldRoster  string    `and:"old" placeholder:"FILE" help:"Your own copy of the roster that was last in force on that ledger."`
+	OldEnded   time.Time `placeholder:"TIME" help:"By when you know that ledger's last block to be dated. Genesis may name no earlier time."`
+}
+
+// checkPredecessor holds genesis against those of the flags that are given.
+func (f ownPredecessorFlags) checkPredecessor(g *genesis.Genesis) error {
+	own, err := loadPredecessor(f.OldGenesis, f.OldRoster, f.OldEnded)
+	if own == nil {
 		return err
 	}
-	roster, err := member.LoadRoster(f.OldRoster, old)
-	if err != nil {
+	if err := setup.CheckPredecessor(g, own); err != nil || f.OldEnded.IsZero() {
 		return err
 	}
-	// No disk proves when a ledger ended, and too early a time would let an order be saved on both.
-	ended := max(time.Now().UnixMilli(), f.OldEnded.UnixMilli())
-	terms.Predecessor = &genesis.Predecessor{Ledger: old.ID(), Roster: roster.Digest(), EndedMs: uint64(ended)}
-	return nil
+	return setup.CheckEnd(g.Predecessor, f.OldEnded, time.Now())
+}
+
+// checkTerms is checkPredecessor for terms that the caller is about to agree to, so it leaves nothing unchecked.
+func (f ownPredecessorFlags) checkTerms(terms *genesis.Genesis) error {
+	if err := f.checkPredecessor(terms); err != nil || terms.Predecessor == nil {
+		return err
+	}
+	if f.OldGenesis == "" {
+		return code.BadConfig.Errorf("--old-genesis, --old-roster: are missing, and these terms take over the members of ledger %v; "+
+			"give your own copies of its genesis and last roster, not the assembler's", terms.Predecessor.Ledger)
+	}
+	return setup.CheckEnd(terms.Predecessor, f.OldEnded, time.Now())
 }
 
 type proposeAdmitOldMembers struct {

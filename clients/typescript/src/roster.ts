@@ -180,7 +180,7 @@ export class Roster {
     const last = this.#find("name", name);
     const admitted = (card: Card) => card.name === name && card.since <= number;
     const card = !last || admitted(last) ? last : this.#file.cards.filter(admitted).pop();
-    return card && (card.until === 0 || number < card.until) ? { sign: unhex(card.sign), read: unhex(card.read) } : undefined;
+    return card && (card.until === 0 || Math.max(number, 1) < card.until) ? { sign: unhex(card.sign), read: unhex(card.read) } : undefined;
   }
 
   /** @internal Returns all the cards of a name, the oldest first. */

@@ -8,8 +8,8 @@ import (
 	"tidewater.example/sealed/internal/storage/member"
 )
 
-// inherit gives a first roster the cards that were in force on the ledger's predecessor. Their proofs named that ledger,
-// whose authority has checked them. Genesis names the old roster, so whoever writes the proposal can choose no other.
+// inherit gives a first roster the cards of the ledger's predecessor. Their proofs named that ledger, whose authority has checked them.
+// Genesis names the old roster, so whoever writes the proposal can choose no other. That it names the true one is for setup.CheckPredecessor.
 func (p *Proposal) inherit(g *genesis.Genesis, r *member.Roster) error {
 	switch {
 	case g.Predecessor == nil:
@@ -18,15 +18,13 @@ func (p *Proposal) inherit(g *genesis.Genesis, r *member.Roster) error {
 	case r.Number != 1 || len(p.Cards) > 0:
 		return errors.New("old_roster: only a ledger's first roster can take the old members, and it takes no others")
 	}
-	cards, err := member.CardsInForce(p.OldRoster, g.Predecessor.Roster)
+	cards, err := member.InheritedCards(p.OldRoster, g.Predecessor.Roster)
 	if err != nil {
 		return fmt.Errorf("old_roster: %w", err)
 	}
-	if len(cards) == 0 {
+	r.Cards = cards
+	if r.Members() == 0 {
 		return errors.New("old_roster: it has no member left")
-	}
-	for _, c := range cards {
-		r.Cards = append(r.Cards, member.Card{Name: c.Name, Address: c.Address})
 	}
 	return r.CheckCards()
 }

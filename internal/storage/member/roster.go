@@ -315,7 +315,7 @@ func (r *Roster) Holder(name string, number uint64) (Card, bool) {
 	}
 	for i := r.index.lastNamed(r.Cards, name); i >= 0; i-- {
 		if c := r.Cards[i]; c.Name == name && c.Since <= number {
-			return c, !c.Retired() || number < c.Until
+			return c, !c.Retired() || max(number, 1) < c.Until
 		}
 	}
 	return Card{}, false

@@ -1,0 +1,49 @@
+# What salvage knows, and whose word a new ledger takes
+
+Independent testers, who were models, found most of bugs [1500](bugs/1500-salvage-ignored-spare-columns.md) to [1517](bugs/1517-books-cut-short-by-to-billed-as-whole.md), in salvage and in the founding of the next ledger. They have three main causes.
+
+## Salvage was a second, poorer dealer
+
+It had been written from the picture of a node at rest, whose history has everything. A dealer that is stopped at an ordinary instant has more in two other places: the columns of absent pools in `spares`, and the last block in its signing record.
+With one of four dealers down, salvage gave 1 of 11 trades. The drill had hidden this, because it waited until every survivor was up to date.
+
+| Option | Verdict |
+|---|---|
+| Start real nodes on the folders, and settle from them | It is the same code by construction. But a node needs its key and its shares, which are what is lost, and it writes to its folder. |
+| Copy the dealer's logic into salvage | That is how the two came apart. |
+| Read each place through the dealer's own reader (chosen) | `store.Store` and `spares.Store` open on an overlay, and `node.LockedBlock` serves both. Salvage keeps only the loop over sources. |
+
+A locked block was first a source like any other, asked at every height. That reads every signing record once for each receipt, and the guide asks for a receipt from every member. It is now asked only when no folder has the next block. A receipt of another block still shows a fork, when its position is reached.
+
+The seeded test builds folders as the rules of the cover leave them, after random absences and write-offs, with or without the last seal. It is a model of a dealer's disk, and runs no dealer. A third place would escape it, so the testers' comparison with restarted dealers remains the judge.
+
+**A missing block still ends the run.** Later blocks of the same epoch prove themselves, and those of a later one could be proven by the chain key. But the missing block may have held a decree, a write-off or the closing of an epoch, and the walk from genesis is what keeps retired keys from filling a gap with a branch of their own.
+Every node and every archive has every block, so losing one takes the loss of all copies, where losing a batch takes only two thirds of the pools. It was not attempted.
+
+## Salvaged books went past the office's checks
+
+An office and its client ask the ledger who the members are and what was written off. Salvage now writes both into one more table, together with the history's end. It is outside the office's schema, so an office's migrations need not know of it.
+
+For a read-only medium, the obvious fix is to open SQLite as immutable. That serves only books of the present schema, and kept books are by nature old: the next schema would need a migration, and so a copy, all the same. So there is one way, a private copy, and it is taken only if the file cannot be written to.
+
+## A new ledger took the assembler's word
+
+Genesis names the old roster by a digest, and the old ledger's end by a time. Both were printed for people to compare with nothing.
+
+| Where to check | Verdict |
+|---|---|
+| In `sign`, always | It guards the roster, but the ledger is running by then, and the end is already fixed. It is offered, for a holder who was not at the founding. |
+| Put the old genesis into the proposal, and verify the roster's signatures | It stops a forged roster, but not a true one that is stale. |
+| In `genesis check --terms`, always (chosen) | Every operator and holder runs it before it agrees, and one honest operator that withholds its reveal stops the founding. |
+
+For the end, the latest receipt was considered. It is only a lower bound for one member, and another member's order may be later. A party's own time covers all of them.
+
+Retired keys must fit a roster that 0.4.0 and both clients accept, in which a name has one card at a time and roster 1 has only one period in which to retire a card.
+
+| Option | Verdict |
+|---|---|
+| A new list of barred keys | It is a new format, which members of 0.4.0 could not read. |
+| Retired cards under their names, with the present card admitted by roster 1 | It fits only one retired card for each name, and makes the client look for old orders under a key that never held here. |
+| Retired cards under spare names (chosen) | The rule that no key is admitted twice does the rest. A removed member's last card keeps its name, so holders are still warned of a name that returns. |
+
+One trap was that `Holder` reads "under roster 0" as "on the first roster", and so let a card that roster 1 retires hold before it. Both clients now count from 1.
