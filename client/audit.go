@@ -137,3 +137,21 @@ func (m *Member) latestRegistry(ctx context.Context) (*genesis.Registry, error) 
 	}
 	return &latest.Registry, nil
 }
+
+// sendIfGuarded sends a split that the caller made, at any earlier time, unless its audit key has been replaced. A gateway
+// keeps a split even if it refuses it, and a thief of the old key could open that. A trade that is saved already gets its receipt.
+func (m *Member) sendIfGuarded(ctx context.Context, g *gateway, s *Split) (*Receipt, error) {
+	id := s.Commitment.ID()
+	if !m.ledger.lease.holds() {
+		if err := m.leaseAt(ctx, g); err != nil {
+			return m.savedDespite(ctx, g, &id, err)
+		}
+	}
+	if latest := m.ledger.verifier.Latest(); latest.AuditKeyAt(s.Epoch) == latest.AuditKey() {
+		return m.send(ctx, g, id, encodeSplit(s), s.Commitment.Roster)
+	}
+	if receipt, _ := m.confirmedAt(ctx, g, id); receipt != nil {
+		return receipt, nil
+	}
+	return nil, code.StaleEpoch.Errorf("the split is for epoch %d, whose audit key has been replaced; split the trade again", s.Epoch)
+}

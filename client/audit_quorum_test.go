@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/attest"
@@ -38,5 +39,26 @@ func TestSettlementPassesALostAuditKeyWithNoQuorum(t *testing.T) {
 	}
 	if !slices.Equal(lost, []bool{false, false, false, false, true, false}) {
 		t.Errorf("which trades are written off: %v", lost)
+	}
+}
+
+func TestASplitThatWasKeptIsNotSentOnceItsAuditKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	s, m := idleMember(t, 0)
+	splitter, err := m.Splitter(within(t, ample))
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft, err := m.Prepare(counterparty, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.SetAuditKey()
+	s.Handover()
+	m.Ledger().Idle(leaseTerm)
+	before := s.bad.count(api.GatewayServiceSubmitProcedure)
+	_, err = m.SaveSplit(within(t, ample), splitter.Split(draft))
+	if sent := s.bad.count(api.GatewayServiceSubmitProcedure) - before; sent > 0 || code.Of(err) != code.StaleEpoch {
+		t.Errorf("it sent %d splits, and ended with %v", sent, err)
 	}
 }

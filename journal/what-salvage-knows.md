@@ -47,3 +47,11 @@ Retired keys must fit a roster that 0.4.0 and both clients accept, in which a na
 | Retired cards under spare names (chosen) | The rule that no key is admitted twice does the rest. A removed member's last card keeps its name, so holders are still warned of a name that returns. |
 
 One trap was that `Holder` reads "under roster 0" as "on the first roster", and so let a card that roster 1 retires hold before it. Both clients now count from 1.
+
+## Two changes to the audit key that were not made
+
+**`dev start` could set an audit key on a cluster that it upgrades.** The first committee under a key also deposits, and from then on the keys of a third of the seats' operators open every earlier trade, for ever. `sign` tells each holder so before it signs, and a command that only restarts a cluster should not decide it.
+It would also gain nothing there: that cluster's folder holds every dealer's share beside the place where the audit key would lie. And the runbook's steps, which people rehearse on such a cluster, begin from a ledger that has no key.
+
+**A grant for a closed range could carry only that range's keys.** Every node checks that a decree has exactly the boxes of `BoxesDue`, so that would be a new version of the protocol. Holders could leave boxes empty instead, but a later `set-audit-key` fills one for every grant.
+Holders also sign offline, and know a key's epochs but not its positions. A wrong guess would leave a grant unable to read its own range, and an empty box for every grant makes settlement take the key for lost. What it would guard against also takes 22 dealers.

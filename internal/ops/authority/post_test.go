@@ -59,3 +59,25 @@ func TestAnInterruptedSearchForANewcomerFails(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestAnAnchorOrATransferThatTheLedgerMustRefuseIsRefused(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	l.Handover()
+	first, second := l.Anchor(1).Decree, l.Anchor(2).Decree
+	transfer, _ := l.Transfer()
+	for name, c := range map[string]struct {
+		decree, newest *ledger.Decree
+		want           code.Code
+	}{
+		"the first anchor":                 {first, nil, ""},
+		"a later anchor":                   {second, first, ""},
+		"the same anchor":                  {second, second, code.BadNote},
+		"an earlier anchor":                {first, second, code.BadNote},
+		"a transfer":                       {transfer.Decree, nil, ""},
+		"a transfer that misses an anchor": {transfer.Decree, first, code.BadNote},
+	} {
+		if err := anchorRefusal(c.decree, l.State.Tip.Roster, c.newest); code.Of(err) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
