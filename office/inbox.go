@@ -84,6 +84,9 @@ func (i *Item) Ending() uint64 {
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
 		request, err := newRequest(ctx, c, q, q.Until)
+		if err == nil {
+			err = checkWithin(q.After, request.Through+1)
+		}
 		var doubt error // of any page, which ends the sequence
 		for err == nil {
 			var page []Entry

@@ -20,6 +20,7 @@ const minPingGap = time.Second
 type deadlines struct {
 	mu      sync.Mutex
 	pending []int64       // in Unix milliseconds, rising
+	asked   int64         // the one that the last ping carried, while it is pending
 	changed chan struct{} // has room for one signal
 	urgent  atomic.Bool   // a ping is wanted now
 }
@@ -39,7 +40,7 @@ func (d *deadlines) pass(t time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if reached, _ := slices.BinarySearch(d.pending, t.UnixMilli()+1); reached > 0 {
-		d.pending = slices.Delete(d.pending, 0, reached)
+		d.pending, d.asked = slices.Delete(d.pending, 0, reached), 0
 		d.signal()
 	}
 }
@@ -57,35 +58,47 @@ func (d *deadlines) pingSoon() {
 	d.signal()
 }
 
-// first returns the earliest deadline, or zero.
-func (d *deadlines) first() int64 {
+// first returns the earliest deadline, or zero, and whether a ping has yet to carry it.
+func (d *deadlines) first() (deadline int64, unasked bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.pending) == 0 {
-		return 0
+		return 0, false
 	}
-	return d.pending[0]
+	return d.pending[0], d.pending[0] != d.asked
+}
+
+// noteAsked takes the deadline that a ping carries, or zero.
+func (d *deadlines) noteAsked(deadline int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.asked = 0
+	if slices.Contains(d.pending, deadline) {
+		d.asked = deadline
+	}
 }
 
 // ping sends a connection's pings until the context ends. If one cannot be sent, the silence that follows ends the connection.
 // A deadline goes with a ping once it is due. Any earlier, the office would learn when the member's offers expire, and could do nothing yet.
 func (d *deadlines) ping(ctx context.Context, conn net.Conn, clock func() time.Time) {
-	last, asked := time.Now(), int64(0)
+	last := time.Now()
+	d.noteAsked(0) // this office has been asked for none
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		deadline, wait := d.first(), officeapi.PingEvery-time.Since(last)
-		untilDue := time.UnixMilli(deadline).Sub(clock())
-		if deadline != 0 && deadline != asked {
+		deadline, unasked := d.first()
+		wait, untilDue := officeapi.PingEvery-time.Since(last), time.UnixMilli(deadline).Sub(clock())
+		if unasked {
 			wait = min(wait, max(untilDue, minPingGap-time.Since(last)))
 		}
 		urgent := d.urgent.Swap(false)
 		if wait <= 0 || urgent {
-			last, asked = time.Now(), 0
-			if untilDue <= 0 {
-				asked = deadline
+			last = time.Now()
+			if untilDue > 0 {
+				deadline = 0
 			}
-			if send(conn, &officeapi.Ping{TimeMs: uint64(asked)}) != nil {
+			d.noteAsked(deadline)
+			if send(conn, &officeapi.Ping{TimeMs: uint64(deadline)}) != nil {
 				return
 			}
 			continue

@@ -44,7 +44,7 @@ type session struct {
 	keysDue   time.Time      // when to prove them again
 	keysUnder uint64         // the number of the roster that the member had then
 
-	through      uint64    // the ledger's last position when the session began
+	currency     currency
 	leaveFrom    time.Time // before which a stale office is borne with
 	began        time.Time
 	lot          float64 // see lag.outlastsPatience
@@ -98,7 +98,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 		for range len(frames) {
 			burst = append(burst, <-frames)
 		}
-		s.err = s.take(ctx, burst, yield)
+		s.err = s.take(ctx, burst, func() bool { return len(frames) > 0 }, yield)
 		if s.err != nil {
 			return s.err == errStopped
 		}
@@ -119,7 +119,7 @@ func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
 		raw.Close()
 		return nil, err
 	}
-	s.through = end - 1
+	s.currency.through = end - 1
 
 	settings := c.settings(s.keys)
 	settings.NextProtos = []string{officeapi.WatchProtocol}
@@ -129,7 +129,7 @@ func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
 		return nil, s.office.refusal(err)
 	}
 	request := &officeapi.Watch{
-		Ledger: c.member.Ledger().ID(), After: progress.position, Through: s.through,
+		Ledger: c.member.Ledger().ID(), After: progress.position, Through: s.currency.through,
 		Epoch: progress.reader.Trusted().Epoch, Unproved: s.watch.ReadExpired,
 	}
 	if conn.ConnectionState().NegotiatedProtocol != officeapi.WatchProtocol {
@@ -218,7 +218,8 @@ func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message
 }
 
 // take verifies a burst of frames, and gives one News for all that was sound before any error.
-func (s *session) take(ctx context.Context, burst []officeapi.Message, yield func(*News) bool) (err error) {
+// waiting reports whether further frames have come.
+func (s *session) take(ctx context.Context, burst []officeapi.Message, waiting func() bool, yield func(*News) bool) (err error) {
 	if err := s.checkKeys(ctx); err != nil {
 		return err
 	}
@@ -232,11 +233,15 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, yield fun
 	if err == nil {
 		err = s.verify(ctx)
 	}
-	if len(s.items)+len(s.gap.Returned) == 0 && pong == nil {
+	position, wasCurrent := s.watch.progress.position, s.currency.current
+	if s.currency.take(intake{frames: len(burst), pong: pong, position: position, waiting: waiting()}) {
+		s.watch.deadlines.pingSoon()
+	}
+	if len(s.items)+len(s.gap.Returned) == 0 && pong == nil && s.currency.current == wasCurrent {
 		return err
 	}
 
-	stale := pong != nil && pong.StaleMs > uint64(maxStale.Milliseconds())
+	stale := s.currency.stale
 	news := s.watch.progress.news(s.office)
 	if stale {
 		news = s.watch.progress.outage(s.office, errStale)
@@ -244,9 +249,9 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, yield fun
 	news.Items, s.items = s.items, nil
 	news.Gap, s.gap = s.gap, Gap{}
 	link(news.Items)
-	news.Current = news.Cursor.Position >= s.through && !stale
+	news.Current = s.currency.current
 	s.advanced = s.advanced || len(news.Items) > 0
-	s.served = s.served || news.Current && pong != nil && pong.Position >= s.through
+	s.served = s.served || !stale && pong != nil && pong.Position >= s.currency.through
 	if s.served && !stale {
 		s.watch.vainMoves = 0
 	}
@@ -254,7 +259,7 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, yield fun
 	if !yield(news) {
 		return errStopped
 	}
-	if err == nil && stale && s.shouldLeave(ctx, pong) {
+	if err == nil && stale && pong != nil && s.shouldLeave(ctx, pong) {
 		if pong.Advancing {
 			s.watch.vainMoves++
 		}

@@ -29,7 +29,8 @@ type News struct {
 	Cursor Cursor
 	// Time says that every trade of the member's from before then has been given. It is the office's word, and may be zero.
 	Time time.Time
-	// Current says that the watch has caught up with where the ledger ended when it last connected.
+	// Current says that nothing is known to be missing: the watch has caught up with where the ledger ended when it
+	// last connected, the office is not behind, and no backlog has built up since, as one does behind a slow caller.
 	Current bool
 
 	// Outage, unless nil, says why the member may be missing trades now. The watch goes on, and tries the other offices.
@@ -160,8 +161,8 @@ func (p *progress) claim(m *client.Member) error {
 
 // holdAgainst takes back an office's word that has put the cursor past the ledger's proven end. It would make the other offices skip trades.
 func (p *progress) holdAgainst(end uint64) error {
-	if p.proven >= end {
-		return client.ErrMalformed.Errorf("the cursor is at position %d, but the ledger ends at %d; check that it is of this ledger", p.proven, end-1)
+	if err := checkWithin(p.proven, end); err != nil {
+		return err
 	}
 	if p.position >= end {
 		p.position = p.proven

@@ -147,3 +147,17 @@ func TestAPingCarriesADeadlineOnlyOnceItIsDue(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFlippedBitMovesACursor(t *testing.T) {
+	for _, want := range []Cursor{{Position: 1234, owner: owner{1}}, {1234, owner{1}, committee.Summary{Epoch: 3, First: 9}}} {
+		text, _ := want.MarshalText()
+		for bit := range 8 * len(text) {
+			damaged := slices.Clone(text)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			var got Cursor
+			if got.UnmarshalText(damaged) == nil && got != want {
+				t.Fatalf("%s is read as position %d", damaged, got.Position)
+			}
+		}
+	}
+}

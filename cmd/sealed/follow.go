@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/storage/plain"
 	"tidewater.example/sealed/office"
 )
@@ -29,6 +30,8 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 	out, outages := bufio.NewWriter(os.Stdout), outageReporter{every: c.Timeout}
 	for news, err := range w.Follow(ctx) {
 		switch {
+		case interrupted(ctx, err) && !c.Until.IsZero():
+			return code.Unavailable.Errorf("the run was stopped before it had reached --until, so trades may be missing; run it again")
 		case interrupted(ctx, err):
 			return nil
 		case errors.Is(err, office.ErrExpiredCursor):
@@ -52,8 +55,7 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 		// An idle member's position moves with every pong, and writing that would only wear its disk.
 		if c.Cursor != "" && (len(items) > 0 || reached.Epoch() != cursor.Epoch()) {
 			cursor = reached
-			text, _ := cursor.MarshalText()
-			if err := plain.Replace(c.Cursor, append(text, '\n')); err != nil {
+			if err := storeCursor(c.Cursor, cursor, os.Stdout); err != nil {
 				return fmt.Errorf("--cursor: %w", err)
 			}
 		}
@@ -64,16 +66,37 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 	return nil
 }
 
+// An output is where the trades before a cursor were printed.
+type output interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
+// storeCursor first syncs the output if that is a file, or a loss of power would leave the cursor past lines that the file has lost.
+func storeCursor(path string, cursor office.Cursor, out output) error {
+	if info, err := out.Stat(); err == nil && info.Mode().IsRegular() {
+		if err := out.Sync(); err != nil {
+			return err
+		}
+	}
+	line, err := cursor.MarshalText()
+	if err != nil {
+		return err
+	}
+	return plain.Replace(path, append(line, '\n'))
+}
+
 func (c *inboxCommand) ends(news *office.News) bool {
 	return !c.Until.IsZero() && !news.Time.Before(c.Until)
 }
 
 // inPeriod returns the items from --since up to --until, and a cursor that passes no later trade.
+// A trade that is amended or has returned is news now, however long ago it was saved.
 func (c *inboxCommand) inPeriod(news *office.News) (items []*office.Item, reached office.Cursor) {
 	reached = news.Cursor
 	for _, item := range news.Items {
 		switch {
-		case item.Time.Before(c.Since):
+		case item.Time.Before(c.Since) && !item.Amended && !item.Returned:
 		case c.Until.IsZero() || item.Time.Before(c.Until):
 			items = append(items, item)
 		case item.Place() <= reached.Position:
@@ -89,12 +112,10 @@ func (c *inboxCommand) firstCursor(ctx context.Context, member *client.Member) (
 		return cursor, code.BadConfig.Errorf("--cursor: standard output is closed or discarded, so the cursor would pass trades that nobody has got; send it to a file or a pipe")
 	}
 	if c.Cursor != "" {
-		text, err := os.ReadFile(c.Cursor)
-		if err == nil {
-			err = cursor.UnmarshalText(text)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return cursor, code.BadConfig.Errorf("--cursor: %s: %v", c.Cursor, err)
+		var err error
+		cursor, err = loadCursor(c.Cursor)
+		if err != nil {
+			return cursor, code.BadConfig.Errorf("--cursor: %s: %v; to go on from a position, remove the file, and give that as --after", c.Cursor, err)
 		}
 	}
 	cursor.Position = max(cursor.Position, c.After)
@@ -104,6 +125,21 @@ func (c *inboxCommand) firstCursor(ctx context.Context, member *client.Member) (
 		return cursor, err
 	}
 	return cursor, nil
+}
+
+// loadCursor returns the beginning if there is no file. The command writes no bare position, and nothing would show one to be wrong.
+func loadCursor(path string) (cursor office.Cursor, _ error) {
+	content, err := text.ReadBytes(path, text.MaxSettings)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cursor, nil
+	}
+	if err == nil {
+		err = cursor.UnmarshalText(content)
+	}
+	if err == nil && cursor.IsBare() && cursor.Position > 0 {
+		err = errors.New("it has only a position, which may be of another member or ledger")
+	}
+	return cursor, err
 }
 
 // outputIsDiscarded reports whether standard output is the null device, which Go also opens in place of one that is closed.

@@ -58,6 +58,10 @@ export class Accepted {
   }
 }
 
+const CURSOR = /^((\d{1,15})(?:\.([0-9a-f]{16})(?:\.[0-9a-f]{296})?)?)(?:-([0-9a-f]{8}))?$/;
+
+const checksumOf = (text: string) => hex(H4("cursor-checksum", utf8(text)).subarray(0, 4));
+
 export class Progress {
   /** The member has had all its trades up to here, by an office's word. */
   position: number;
@@ -70,16 +74,22 @@ export class Progress {
   /** By the position of each returned trade that was given, whether its deal had ended. */
   readonly #returned = new Map<number, boolean>();
 
-  /** Takes a cursor of Go's too, whose third part it has no use for. */
+  /** Takes a cursor of Go's too, whose third part it has no use for, and one of 0.4.0, which has no checksum. */
   constructor(cursor: string | number = 0) {
-    const [, position, owner] = /^(\d{1,15})(?:\.([0-9a-f]{16})(?:\.[0-9a-f]{296})?)?$/.exec(String(cursor).trim()) ?? [];
+    const [, text, position, owner, checksum] = CURSOR.exec(String(cursor).trim()) ?? [];
     ensure(position, "malformed", "not in the form of a cursor; give one that a watch has given, or the position of your last trade");
+    ensure(
+      !checksum || checksum === checksumOf(text),
+      "malformed",
+      "the cursor fails its checksum, so its position may be wrong; go on from the position of your last trade",
+    );
     this.position = this.#proven = Number(position);
     this.#owner = /[^0]/.test(owner ?? "") ? owner : undefined;
   }
 
   get cursor(): string {
-    return this.#owner ? `${this.position}.${this.#owner}` : String(this.position);
+    const text = `${this.position}.${this.#owner}`;
+    return this.#owner ? `${text}-${checksumOf(text)}` : String(this.position);
   }
 
   /** Refuses the cursor of another member or ledger, which would skip trades in silence. */

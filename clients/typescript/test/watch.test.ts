@@ -63,7 +63,10 @@ test("a cursor that a program has damaged is refused", () => {
   for (const cursor of ["", "undefined", "7.", "7.abc", -1, 1.5, NaN, null, {}]) {
     assert.throws(() => new Progress(cursor as never), { code: "malformed" }, String(cursor));
   }
-  assert.equal(new Progress(" 7.0123456789abcdef\n").cursor, "7.0123456789abcdef");
+  const { cursor } = new Progress(" 7.0123456789abcdef\n");
+  assert.match(cursor, /^7\.0123456789abcdef-[0-9a-f]{8}$/);
+  assert.equal(new Progress(cursor).cursor, cursor);
+  assert.throws(() => new Progress(cursor.replace("7", "9")), { code: "malformed" });
 });
 
 test("offices that all fail are dialled less and less often", (t) => {

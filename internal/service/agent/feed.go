@@ -23,12 +23,19 @@ type feed struct {
 	bytes  int
 	latest office.News // without its items
 
-	acknowledged uint64            // the highest position that a caller has asked to go on from
-	returned     map[uint64]uint64 // by the position of a returned trade, the cursor at which a caller was told, or zero
+	acknowledged uint64               // the highest position that a caller has asked to go on from
+	returned     map[uint64]*recovery // by the position of a returned trade
+}
+
+// A recovery is the return of a trade that was written off. Every cursor from the trade's position up to that moment may have passed it by.
+// The feed cannot tell its callers apart, so it tells whoever asks from such a cursor.
+type recovery struct {
+	at    uint64          // the feed's position when the trade returned
+	woken map[uint64]bool // the cursors at which it has ended a wait; on an idle ledger a caller comes back with the same one
 }
 
 func newFeed(from office.Cursor) *feed {
-	return &feed{base: from.Position, latest: office.News{Cursor: from}, returned: make(map[uint64]uint64)}
+	return &feed{base: from.Position, latest: office.News{Cursor: from}, returned: make(map[uint64]*recovery)}
 }
 
 // covers reports whether the feed has, or will get, every trade after a position.
@@ -46,7 +53,7 @@ func (f *feed) indexAfter(position uint64) int {
 func (f *feed) take(news *office.News) {
 	for _, item := range news.Items {
 		if item.Returned {
-			f.returned[item.Position] = 0
+			f.noteReturn(item.Position, news.Cursor)
 		}
 		if item.Ending() > 0 {
 			f.end(item)
@@ -59,11 +66,18 @@ func (f *feed) take(news *office.News) {
 		}
 	}
 	for _, position := range news.Gap.Returned {
-		f.returned[position] = 0
+		f.noteReturn(position, news.Cursor)
 	}
 	f.latest = *news
 	f.latest.Items = nil
 	f.trim()
+	if f.full() { // it takes no news now, so it cannot know that none is waiting
+		f.latest.Current = false
+	}
+}
+
+func (f *feed) noteReturn(position uint64, at office.Cursor) {
+	f.returned[position] = &recovery{at: at.Position, woken: make(map[uint64]bool)}
 }
 
 // end marks the deal that a trade ends, which was live when the office sent it.
@@ -104,10 +118,11 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 		p.More = !f.latest.Current
 	}
 	news = len(p.Items) > 0 || !lapse.IsZero() && !p.Time.Before(lapse)
-	for position, toldAt := range f.returned {
-		if position <= after && (toldAt == 0 || toldAt == after) { // the second is for a caller whose answer was lost
-			p.Returned, f.returned[position] = append(p.Returned, position), after
-			news = news || toldAt == 0
+	for position, r := range f.returned {
+		// Only the page that reaches the moment of the return tells of it, or a caller that goes back would be sent back at every page.
+		if position <= after && after <= r.at && p.Cursor >= r.at {
+			p.Returned = append(p.Returned, position)
+			news, r.woken[after] = news || !r.woken[after], true
 		}
 	}
 	slices.Sort(p.Returned)

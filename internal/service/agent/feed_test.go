@@ -115,3 +115,35 @@ func TestAFeedShowsAVoidAsWholeOnceItsOtherHalfHasReturned(t *testing.T) {
 		t.Errorf("the caller is told of %v, and then gets %+v", told.Returned, again.Items)
 	}
 }
+
+func TestEveryCallerThatPassedAReturnedTradeIsTold(t *testing.T) {
+	f, returned := newFeed(office.Cursor{}), pushed(1, deal.KindDeal, 1)
+	returned.Returned = true
+	f.take(newsAt(5, pushed(2, deal.KindDeal, 2), pushed(3, deal.KindDeal, 3), pushed(5, deal.KindDeal, 4)))
+	f.take(newsAt(5, returned))
+	f.take(newsAt(7, pushed(7, deal.KindDeal, 5)))
+	for _, from := range []uint64{5, 3, 2} {
+		var told []uint64
+		for after := from; after < 7; {
+			p, _ := f.page(after, 1, time.Time{})
+			told, after = append(told, p.Returned...), p.Cursor
+		}
+		if !slices.Contains(told, 1) {
+			t.Errorf("a caller that goes on from %d is told of %v", from, told)
+		}
+	}
+}
+
+func TestAFeedThatHasBeenFullSaysThatMoreMayFollow(t *testing.T) {
+	f := newFeed(office.Cursor{})
+	for position := range uint64(maxFeedItems) {
+		f.take(newsAt(position+1, pushed(position+1, deal.KindDeal, 1)))
+	}
+	if p, _ := f.page(maxFeedItems, 9, time.Time{}); !p.More || f.full() {
+		t.Errorf("the page after a full feed is %+v", p)
+	}
+	f.take(newsAt(maxFeedItems))
+	if p, _ := f.page(maxFeedItems, 9, time.Time{}); p.More {
+		t.Error("more may follow, though the watch has since called itself current")
+	}
+}

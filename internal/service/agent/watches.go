@@ -213,14 +213,19 @@ func (s *watches) fill(ctx context.Context, w *watch) {
 			w.feed.take(news)
 		}
 		w.changed.Raise()
+		full := w.feed.full()
 		s.mu.Unlock()
-		for s.isFull(w) && err == nil {
+		if !full || err != nil {
+			continue
+		}
+		for s.isFull(w) {
 			select {
 			case <-w.room:
 			case <-ctx.Done():
 				return
 			}
 		}
+		w.Expect(news.Time) // so that some news says whether the watch is current, even if no trade is waiting
 	}
 }
 

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/office"
+)
+
+// An unsyncable is a file on a disk that fails.
+type unsyncable struct{ *os.File }
+
+func (unsyncable) Sync() error { return errors.New("the disk has failed") }
+
+func TestACursorIsStoredOnlyOnceItsOutputIsDurable(t *testing.T) {
+	dir := t.TempDir()
+	out, err := os.Create(filepath.Join(dir, "heard"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	path := filepath.Join(dir, "cursor")
+	if err := storeCursor(path, office.Cursor{Position: 7}, unsyncable{out}); err == nil {
+		t.Error("the failure to sync the output is not reported")
+	}
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the cursor is past lines that may be lost")
+	}
+}
+
+func TestACursorsFileNeedsMoreThanAPosition(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cursor")
+	for content, sound := range map[string]bool{"7\n": false, "0\n": true, "7.0123456789abcdef\r\n": true} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadCursor(path); (err == nil) != sound {
+			t.Errorf("%q gives %v", content, err)
+		}
+	}
+}
+
+func TestSinceDropsNoLateNewsOfAnEarlierTrade(t *testing.T) {
+	c, early := inboxCommand{timeFlags: timeFlags{Since: time.Unix(20, 0)}}, deal.Record{Position: 1, Time: time.Unix(10, 0)}
+	items, _ := c.inPeriod(&office.News{Items: []*office.Item{{Record: early}, {Record: early, Amended: true}, {Record: early, Returned: true}}})
+	if len(items) != 2 || !items[0].Amended || !items[1].Returned {
+		t.Errorf("the period has %+v", items)
+	}
+}
