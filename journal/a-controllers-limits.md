@@ -25,13 +25,27 @@ The first design held each deal against the limit by itself, which needs no stat
 | The records of offers in `agent/keys` | They exist, but their terms are erased at the expiry, and acceptances under dated keys have none. | No |
 | A file for each commitment | One more synced file for each offer and acceptance, removed three days after the delivery. | Chosen |
 
-A commitment's file has the amount and the times, and neither the price nor the counterparty. A market-maker pays that file too. It was not measured apart.
+A commitment's file had the amount and the times, and neither the price nor the counterparty. A market-maker pays that file too. It was not measured apart.
 
 An offer that lapses must stop counting, or a house that offered its surplus in vain could not offer it again.
 Nothing is released until a new deal would be refused. The agent then asks the office about the commitments in the way, 48 in a call. A member within its limits makes no call.
 
 A repeat must not be refused because time has passed or a limit was lowered, since its caller would take a deal that stands for one that failed. So a deal that counts already passes, and before an
 acceptance is refused its key is looked up on the ledger, for the agent that was restored without its folder.
+
+## Money is limited too
+
+Power, price and horizon were bounded apart, and their product was 1.4 million ([1668](bugs/1668-the-default-limits-let-a-token-ruin-a-household.md)).
+
+| What to bound | Verdict |
+|---|---|
+| Each deal's value | A loop passes it, as it would a limit on each deal's energy. |
+| The net of income and cost | A thief offsets a real purchase by a sale that nobody accepts. |
+| The value of both sides | A house with a large roof would be stopped by its income, which ruins nobody. |
+| What the member pays, over all that counts (chosen) | It needs no new state but the price, which a commitment's file now has. The file still names no counterparty. |
+
+The default of 5,000 is a judgement: a year's contract for 14 MWh at 0.35. It bounds what is outstanding. A thief whom nobody notices can run up that much again every three days.
+A sale at a price of zero costs nothing by this measure, and gives away at most what the meter shows, since an adjustment lowers the rest.
 
 ## Deals that pass the agent by
 

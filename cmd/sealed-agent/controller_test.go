@@ -53,6 +53,7 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
 	t.Run("limits", func(t *testing.T) { keepWithinLimits(t, c) })
+	t.Run("stolen token", func(t *testing.T) { boundAStolenToken(t, c) })
 	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c) })
 	t.Run("false office", func(t *testing.T) { outliveAFalseOffice(t, c) })
 	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })

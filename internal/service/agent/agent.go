@@ -10,7 +10,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,11 +148,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	a.resume(ctx, 0)
 	background.Go(func() { a.keepResuming(ctx) })
-	server := &http.Server{
-		Handler: a.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: callTimeout, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(a.options.Log.Handler(), slog.LevelWarn),
-	}
+	server := newServer(ctx, a.handler(), a.options.Log)
 	defer server.Close()
 	failed, ended := make(chan error, 1), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -6,8 +6,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -100,8 +98,7 @@ func (s *census) note(change func()) {
 
 // hasOffice reports whether the profile names one. If not, nobody can list its deals.
 func (a *Agent) hasOffice() bool {
-	_, err := os.Stat(filepath.Join(a.options.Profile, office.ContactFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	return !isAbsent(filepath.Join(a.options.Profile, office.ContactFile))
 }
 
 // keepCounting takes one census after another, until the context ends.
@@ -180,7 +177,7 @@ func (a *Agent) countListed(ctx context.Context, p office.Period) (asOf uint64, 
 				return client.ErrMalformed.Errorf("the office lists a delivery that cannot be in the period")
 			}
 			listed = append(listed, commitment{
-				Deal: s.Deal, Sells: s.Side == office.Sold, Wh: min(uint64(s.SignedWh), mostListedWh),
+				Deal: s.Deal, Sells: s.Side == office.Sold, Wh: min(uint64(s.SignedWh), mostListedWh), Price: new(s.Price),
 				Start: s.DeliveryStart, End: s.DeliveryEnd, Deadline: now, Listed: true,
 			})
 			return nil

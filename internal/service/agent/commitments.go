@@ -30,6 +30,33 @@ func (c commitment) whIn(start time.Time) int64 {
 	return int64(wh + min(rest, 1))
 }
 
+const (
+	millionths = 1_000_000
+	// mostCost is the highest max_cost. Costs are counted only up to pastAnyCost, so that no sum of two overflows.
+	mostCost    = 1_000_000_000_000
+	pastAnyCost = mostCost*millionths + 1
+)
+
+// cost returns the millionths that the member pays, rounded up. What it is paid offsets nothing, since that deal may lapse or end.
+// A record of 0.4.0 has no price until an office lists it, and counts at the worst price meanwhile.
+func (c commitment) cost(worstPrice int64) int64 {
+	pays := worstPrice
+	if c.Price != nil && c.Sells {
+		pays = -*c.Price
+	} else if c.Price != nil {
+		pays = *c.Price
+	}
+	if pays <= 0 {
+		return 0
+	}
+	high, low := bits.Mul64(c.Wh, uint64(pays))
+	if high >= 1000 {
+		return pastAnyCost
+	}
+	cost, rest := bits.Div64(high, low, 1000)
+	return int64(min(min(cost, pastAnyCost)+min(rest, 1), pastAnyCost))
+}
+
 // sharesQuarterWith reports whether two commitments are on one side, and both deliver in some quarter of an hour.
 func (c commitment) sharesQuarterWith(other commitment) bool {
 	return c.Sells == other.Sells && c.Start.Truncate(quarter).Before(other.End) && other.Start.Truncate(quarter).Before(c.End)
@@ -64,7 +91,7 @@ func fullestQuarter(c commitment, others []commitment) (fullest load) {
 	return fullest
 }
 
-// commitments keeps the member within max_wh_per_quarter, however many deals its controller makes.
+// commitments keeps the member within max_wh_per_quarter and max_cost, however many deals its controller makes.
 type commitments struct {
 	records
 	writing namedLocks // by a deal, so that whoever finds one in held knows it to be durable
@@ -102,17 +129,23 @@ func (s *commitments) count() int {
 
 // has reports whether a deal counts on more than an office's word.
 func (s *commitments) has(id deal.ID) bool {
+	_, has := s.find(id)
+	return has
+}
+
+// find returns a deal that counts on more than an office's word.
+func (s *commitments) find(id deal.ID) (commitment, bool) {
 	defer s.writing.lock(id.String())()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	held, has := s.held[id]
-	return has && !held.Listed
+	return held, has && !held.Listed
 }
 
-// add records a commitment, unless that would pass the limit. It then also returns those that stand in the way.
-func (s *commitments) add(c commitment, limit int64) (rivals []commitment, err error) {
+// add records a commitment, unless that would pass a limit. It then also returns those that stand in the way.
+func (s *commitments) add(c commitment, limits Limits) (rivals []commitment, err error) {
 	defer s.writing.lock(c.Deal.String())()
-	isNew, rivals, err := s.reserve(c, limit)
+	isNew, rivals, err := s.reserve(c, limits)
 	if !isNew {
 		return rivals, err
 	}
@@ -130,7 +163,11 @@ func (s *commitments) include(c commitment) error {
 	held, has := s.held[c.Deal]
 	s.mu.Unlock()
 	if has && (c.Listed || !held.Listed) {
-		return nil
+		if held.Price != nil || c.Price == nil {
+			return nil
+		}
+		held.Price = c.Price
+		c = held
 	}
 	if err := s.replace(fingerprint(c.Deal), c); err != nil {
 		return err
@@ -141,21 +178,14 @@ func (s *commitments) include(c commitment) error {
 	return nil
 }
 
-func (s *commitments) reserve(c commitment, limit int64) (isNew bool, rivals []commitment, _ error) {
+func (s *commitments) reserve(c commitment, limits Limits) (isNew bool, rivals []commitment, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if held, has := s.held[c.Deal]; has && !held.Listed {
 		return false, nil, nil
 	}
-	for _, other := range s.held {
-		if other.Deal != c.Deal && c.sharesQuarterWith(other) {
-			rivals = append(rivals, other)
-		}
-	}
-	if fullest := fullestQuarter(c, rivals); fullest.wh > limit {
-		side := map[bool]string{true: "sell", false: "buy"}[c.Sells]
-		return false, rivals, overLimit("max_wh_per_quarter", limit, "with its other deals and open offers the member would %s %d Wh in the quarter of an hour from %s",
-			side, fullest.wh, fullest.start.UTC().Format(time.RFC3339))
+	if rivals, refusal := limits.checkBeside(c, s.held); refusal != nil {
+		return false, rivals, refusal
 	}
 	s.held[c.Deal] = c
 	return true, nil, nil
@@ -189,9 +219,13 @@ func (s *commitments) releaseBefore(t time.Time) {
 }
 
 // commit holds an offer of a deal against the profile's limits, and counts it from then on. One that counts already passes,
-// so that a repeat is never refused for the time that has gone by, or for a limit that was lowered.
+// so that a repeat is never refused for the time that has gone by, or for a limit that was lowered. But an acceptance
+// vouches for no offer of its deal, since it can be made up, and is held to no limit on its life.
 func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) error {
-	if o.Kind != deal.KindDeal || a.commitments.has(o.Deal) {
+	if o.Kind != deal.KindDeal {
+		return nil
+	}
+	if held, has := a.commitments.find(o.Deal); has && (held.Offered || !signsOffer) {
 		return nil
 	}
 	if err := a.takeNotes(); err != nil {
@@ -206,12 +240,13 @@ func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) erro
 		party = o.Maker
 	}
 	c := commitment(notes.CommitmentOf(o.Deal, &o.Terms, party))
+	c.Offered = signsOffer
 	if a.hasOffice() {
 		if err := a.census.await(ctx, c); err != nil {
 			return err
 		}
 	}
-	rivals, refusal := a.commitments.add(c, limits.MaxWhPerQuarter)
+	rivals, refusal := a.commitments.add(c, limits)
 	if rivals == nil {
 		return refusal
 	}
@@ -220,7 +255,7 @@ func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) erro
 		p.Message += ". Some of them may have lapsed or ended, which could not be learned (" + err.Error() + ")"
 		return p
 	}
-	_, err = a.commitments.add(c, limits.MaxWhPerQuarter)
+	_, err = a.commitments.add(c, limits)
 	return err
 }
 
@@ -236,6 +271,16 @@ func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) 
 	}
 	now, _ := a.member.Clock()
 	return limits, limits.check(terms, signsOffer, now)
+}
+
+// checkCancellation holds a new offer to cancel to the one limit that concerns it.
+func (a *Agent) checkCancellation(o *deal.Offer) error {
+	limits, err := loadLimits(a.options.Profile)
+	if err != nil {
+		return err
+	}
+	now, _ := a.member.Clock()
+	return limits.checkLife(o.Deadline(), now)
 }
 
 // releaseLapsed asks the office about some commitments, and drops those that can never be owed.

@@ -164,7 +164,11 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 			if err != nil {
 				return nil, err
 			}
-			return deal.ProposeCancel(ctx, a.member, &terms, expires)
+			offer, err := deal.ProposeCancel(ctx, a.member, &terms, expires)
+			if err != nil {
+				return nil, err
+			}
+			return offer, a.checkCancellation(offer)
 		},
 	})
 	return &reply[*deal.Offer]{offer}, err

@@ -31,6 +31,8 @@ const (
 	waitPlaces = 128
 	asideAfter = time.Second
 
+	openAPIPath = "/openapi.json"
+
 	jsonType  = "application/json"
 	bytesType = "application/octet-stream"
 )
@@ -52,18 +54,21 @@ func (a *Agent) handler() http.Handler {
 	limiters := map[string]*semaphore.Weighted{http.MethodPost: semaphore.NewWeighted(postPlaces), http.MethodGet: semaphore.NewWeighted(getPlaces)}
 	waiting := semaphore.NewWeighted(waitPlaces)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := a.check(r); err != nil {
+		w = patientWriter{w}
+		if err := a.check(w, r); err != nil {
 			refuse(w, err)
 			return
 		}
-		// These must answer in an outage too, when all other calls hang.
-		urgent := r.URL.Path == outboxPath || r.URL.Path == healthPath || r.URL.Path == metricsPath
+		// These must answer in an outage too, when all other calls hang. Anybody may ask for the last, so it must take no caller's place.
+		urgent := r.URL.Path == outboxPath || r.URL.Path == healthPath || r.URL.Path == metricsPath || r.URL.Path == openAPIPath
 		if limiter := limiters[r.Method]; limiter != nil && !urgent {
 			places := placesOf(r)
 			if limiter.Acquire(r.Context(), places) != nil {
 				refuse(w, client.ErrUnavailable.Errorf("the agent is stopping, and did not take the request"))
 				return
 			}
+			// The wait for a place is not the caller's delay. Go itself writes "100 Continue" as the body is read.
+			patientWriter{w}.renew()
 			held := &holding{limiter, waiting, places}
 			defer func() { held.limiter.Release(places) }()
 			r = r.WithContext(context.WithValue(r.Context(), holdingKey{}, held))
@@ -117,6 +122,9 @@ func leavePlaces(ctx context.Context) bool {
 
 func placesOf(r *http.Request) int64 {
 	size := r.ContentLength
+	if r.Method != http.MethodPost { // its body is never read
+		return 1
+	}
 	if size < 0 {
 		size = client.MaxBody
 	}
@@ -140,13 +148,22 @@ func apiConfig() huma.Config {
 	return config
 }
 
-// check refuses a stranger, and a request that could be read in two ways.
-func (a *Agent) check(r *http.Request) error {
-	if r.URL.Path == "/openapi.json" {
+// check refuses a stranger, and a request that could be read in two ways. It has the connection closed after the
+// answer if the caller is a stranger or has sent a needless body, which Go's server would otherwise wait for.
+func (a *Agent) check(w http.ResponseWriter, r *http.Request) error {
+	unknown := a.authenticate(r)
+	needlessBody := r.ContentLength != 0 && r.Method != http.MethodPost
+	if unknown != nil || needlessBody {
+		w.Header().Set("Connection", "close")
+	}
+	if unknown == nil {
+		noteToken(r)
+	}
+	if r.URL.Path == openAPIPath {
 		return nil
 	}
-	if err := a.authenticate(r); err != nil {
-		return err
+	if unknown != nil {
+		return unknown
 	}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -105,28 +106,29 @@ func TestCommitmentsHoldTheLimitTogetherAndAcrossARestart(t *testing.T) {
 		return s
 	}
 	sale := func(i byte) commitment {
-		return commitment{Deal: deal.ID{i}, Sells: true, Wh: 100, Start: noon, End: noon.Add(quarter)}
+		return commitment{Deal: deal.ID{i}, Sells: true, Wh: 100, Price: new(int64(1)), Start: noon, End: noon.Add(quarter)}
 	}
-	s := open()
+	s, limits := open(), householdLimits
+	limits.MaxWhPerQuarter = 300
 	var taken atomic.Int32
 	var callers sync.WaitGroup
 	for i := range byte(20) {
 		callers.Go(func() {
-			if _, err := s.add(sale(i), 300); err == nil {
+			if _, err := s.add(sale(i), limits); err == nil {
 				taken.Add(1)
 			}
 		})
 	}
 	callers.Wait()
 	s = open()
-	rivals, err := s.add(sale(20), 300)
+	rivals, err := s.add(sale(20), limits)
 	if taken.Load() != 3 || len(rivals) != 3 || err == nil {
 		t.Fatalf("%d were taken, and after a restart another meets %d: %v", taken.Load(), len(rivals), err)
 	}
 	purchase := sale(21)
 	purchase.Sells = false
 	for _, fits := range []commitment{rivals[0], purchase} {
-		if _, err := s.add(fits, 300); err != nil {
+		if _, err := s.add(fits, limits); err != nil {
 			t.Errorf("%+v: %v", fits, err)
 		}
 	}
@@ -137,5 +139,42 @@ func TestCommitmentsHoldTheLimitTogetherAndAcrossARestart(t *testing.T) {
 	s.releaseBefore(noon.Add(day))
 	if kept := open().count(); kept != 0 {
 		t.Errorf("%d are kept after it", kept)
+	}
+}
+
+func TestAllCommitmentsTogetherCostNoMoreThanTheLimit(t *testing.T) {
+	// Each is for 10 MWh over a year, which is far within the limit on energy.
+	yearOf := func(id byte, sells bool, price int64) commitment {
+		return commitment{Deal: deal.ID{id}, Sells: sells, Wh: 10_000_000, Price: &price, Start: noon, End: noon.Add(365 * day)}
+	}
+	unpriced := yearOf(1, true, 0)
+	unpriced.Price = nil
+	for name, c := range map[string]struct {
+		held, next commitment
+		refused    bool
+	}{
+		"two purchases up to the limit":       {yearOf(1, false, 250_000), yearOf(2, false, 250_000), false},
+		"two purchases past it":               {yearOf(1, false, 250_000), yearOf(2, false, 250_001), true},
+		"a sale below zero, and a purchase":   {yearOf(1, true, -250_000), yearOf(2, false, 250_001), true},
+		"income, which offsets nothing":       {yearOf(1, true, 2_000_000), yearOf(2, false, 500_001), true},
+		"income beside a cost past the limit": {yearOf(1, false, 2_000_000), yearOf(2, true, 1), false},
+		"a record with no price":              {unpriced, yearOf(2, false, 1), true},
+		"a false office's largest numbers":    {commitment{Deal: deal.ID{1}, Wh: math.MaxUint64, Price: new(int64(math.MaxInt64))}, yearOf(2, false, 1), true},
+	} {
+		rivals, err := householdLimits.checkBeside(c.next, map[deal.ID]commitment{c.held.Deal: c.held})
+		p, refused := errors.AsType[*Problem](err)
+		if refused != c.refused || refused && (p.Setting != "max_cost" || len(rivals) != int(min(c.held.cost(1), 1))) {
+			t.Errorf("%s: %v, with %d in the way", name, err, len(rivals))
+		}
+	}
+}
+
+func TestLimitsThatLeadNowhereAreNotTheDefaults(t *testing.T) {
+	profile := t.TempDir()
+	if err := os.Symlink(filepath.Join(profile, "unmounted", LimitsFile), filepath.Join(profile, LimitsFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := loadLimits(profile); !errors.Is(err, client.ErrBadConfig) {
+		t.Errorf("a link to nothing gives %v", err)
 	}
 }

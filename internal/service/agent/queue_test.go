@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -274,5 +275,14 @@ func TestTheUpgradeRunsOnceForAllWhoNeedItAndOutlastsTheirCalls(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheLogOfAnOutageNamesNoTrade(t *testing.T) {
+	var log strings.Builder
+	id, q := client.ID{0xab, 0xcd}, newQueue(nil, slog.New(slog.NewTextHandler(&log, nil)))
+	q.noteSetback(new(job), fmt.Errorf("saving: %w", &client.PendingError{ID: id, Err: client.ErrUnavailable}))
+	if !strings.Contains(log.String(), "unavailable") || strings.Contains(log.String(), id.String()) {
+		t.Errorf("the log has %q", log.String())
 	}
 }

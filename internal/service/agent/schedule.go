@@ -183,9 +183,17 @@ func (q *queue) noteResult(j *job, r result) {
 	}
 }
 
+// withoutTradeID is for the log, where a trade's ID would tie the member to a position on the ledger.
+func withoutTradeID(err error) error {
+	if pending, inDoubt := errors.AsType[*client.PendingError](err); inDoubt {
+		return pending.Err
+	}
+	return err
+}
+
 func (q *queue) noteSetback(j *job, setback error) {
 	if q.failures == 0 {
-		q.log.Warn("trades are waiting in the outbox", "error", setback)
+		q.log.Warn("trades are waiting in the outbox", "error", withoutTradeID(setback))
 	}
 	q.failures++
 	j.setback, q.blockage = setback, nil

@@ -20,15 +20,17 @@ type Commitment struct {
 	Deal     deal.ID   `json:"deal"`
 	Sells    bool      `json:"sells"`
 	Wh       uint64    `json:"wh"`
+	Price    *int64    `json:"price,omitempty"` // nil in the records of 0.4.0
 	Start    time.Time `json:"start"`
 	End      time.Time `json:"end"`
 	Deadline time.Time `json:"deadline"`
-	Listed   bool      `json:"listed,omitempty"` // it is only an office's word
+	Listed   bool      `json:"listed,omitempty"`  // it is only an office's word
+	Offered  bool      `json:"offered,omitempty"` // the agent has held it to the limits as an offer of the member's own
 }
 
 // CommitmentOf returns what a deal commits one of its parties to.
 func CommitmentOf(id deal.ID, t *deal.Terms, party string) Commitment {
-	return Commitment{Deal: id, Sells: t.Seller == party, Wh: t.AmountWh, Start: t.Start, End: t.End, Deadline: t.Expires}
+	return Commitment{Deal: id, Sells: t.Seller == party, Wh: t.AmountWh, Price: new(t.Price), Start: t.Start, End: t.End, Deadline: t.Expires}
 }
 
 const suffix = ".note"

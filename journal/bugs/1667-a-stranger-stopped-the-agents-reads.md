@@ -1,0 +1,13 @@
+# 1667. One request with no token stopped all of the agent's reads
+
+**Status: fixed.**
+
+**Found by.** An independent tester, a model, on real processes of 0.4.0.
+
+**How it showed.** `GET /openapi.json` with a length and no body kept the inbox from answering for as long as its socket stayed open, while health said 200.
+
+**Cause.** That path took all eight places of the limiter by its claimed length, and the server had a deadline only for the header.
+
+**Fix.** That path takes no place, and only a POST is weighed by its length. Every read and write has a deadline. A connection that has shown no token is closed after one answer, and at most 512 such stay open.
+
+**Test.** `TestStrangersTakeNoPlaceThatACallerNeeds` and `TestOnlySoManyStrangersStayConnected`, in simulated time.

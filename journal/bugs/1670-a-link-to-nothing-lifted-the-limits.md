@@ -1,0 +1,13 @@
+# 1670. A `limits.toml` that led nowhere lifted the owner's limits
+
+**Status: fixed.**
+
+**Found by.** An independent tester, a model, on real processes of 0.4.0.
+
+**How it showed.** The file was a link into a volume that had gone. The agent went by the defaults, and sold 9,000 Wh where 1,000 were allowed.
+
+**Cause.** Opening a broken link fails just as opening no file does. `office.toml` had the same mistake.
+
+**Fix.** `isAbsent` looks at the name itself, so such a link is `bad_config`.
+
+**Test.** `TestLimitsThatLeadNowhereAreNotTheDefaults`.
