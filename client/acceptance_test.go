@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -227,13 +226,10 @@ func TestAVoidThatMeetsANewKeyIsSavedAgain(t *testing.T) {
 		return nil
 	})
 	terms := &g.offerToAnn(time.Now()).Terms
-	for range 2 {
-		if receipts, err := deal.Void(ctx, o, terms, "stolen key"); err != nil || receipts[0].Position != 1 || receipts[1].Position != 2 {
+	for _, reason := range []string{"stolen key", "stolen key", "another reason"} {
+		if receipts, err := deal.Void(ctx, o, terms, reason); err != nil || receipts[0].Position != 1 || receipts[1].Position != 2 {
 			t.Fatalf("the void is not saved once to each party: %v", err)
 		}
-	}
-	if _, err := deal.Void(ctx, o, terms, "Stolen key"); err == nil || strings.Contains(err.Error(), "stands") {
-		t.Errorf("with another reason the void gives %v", err)
 	}
 }
 

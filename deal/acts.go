@@ -223,7 +223,8 @@ func AcceptUnder(ctx context.Context, outbox *client.Outbox, o *Offer, key strin
 }
 
 // Void has the office void a deal. It saves the reason to each party that is still a member, so that both can read it,
-// or to itself if neither is. The deal is void once all those trades are saved. After an error, call it again with the same reason.
+// or to itself if neither is. The deal is void once all those trades are saved. After an error, call it again.
+// A void that was begun with another reason is finished with that one, and a whole one is left as it is.
 func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason string) (receipts []*client.Receipt, _ error) {
 	m := outbox.Member()
 	body, err := VoidBody(terms, reason)
@@ -238,8 +239,9 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 		reference := fmt.Sprint("sealed/void/", terms.idOn(m.Ledger()), "/", len(members), "/", to)
 		receipt, err := saveBinding(ctx, outbox, reference, to, body)
 		if errors.Is(err, client.ErrReplayed) {
-			return receipts, fmt.Errorf("%w; the deal's void was begun with another reason, so give that one to see it finished", err)
-		} else if err != nil {
+			receipt, body, err = takeOverVoid(ctx, outbox, terms, m.Ledger().KeyMark()+reference, receipt, err)
+		}
+		if err != nil {
 			return receipts, fmt.Errorf("%w; the deal stands until %s has been sent the void", err, to)
 		}
 		receipts = append(receipts, receipt)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,13 @@ type dealAdjust struct {
 	Interval time.Duration `placeholder:"15m" help:"How long each reading lasts, if the file has no column end."`
 	Zone     string        `placeholder:"NAME" help:"The time zone of times that have no offset, such as Europe/Berlin."`
 	Decimal  string        `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal mark, if the file leaves that open."`
-	Dates    string        `enum:",day-first,month-first" default:"" placeholder:"day-first|month-first" help:"How to read 01/06/2027, if the file leaves that open."`
+	Dates    string        `enum:",day-first,month-first,year-first" default:"" placeholder:"ORDER" help:"How to read 01/06/27, if the file leaves that open: day-first, month-first or year-first."`
+	EndDay   string        `enum:",included,excluded" default:"" placeholder:"included|excluded" help:"Whether a reading takes in the day that its end names, if the file leaves that open."`
 	Reason   string        `placeholder:"TEXT" help:"Added to the reason that both parties are sent, such as where the readings come from."`
 	Without  string        `placeholder:"POSITIONS" help:"The written-off trades that you have accounted for, as for 'sealed statement'."`
+
+	// Confirm is empty because each of these doubts is most often a slip that gives a wrong bill. See journal/one-meaning.md.
+	Confirm []meters.Doubt `enum:"whole,columns,repeats,gaps,no-deals,oversold" placeholder:"DOUBT" help:"Go on despite the doubt that an error has named: whole, columns, repeats, gaps, no-deals or oversold."`
 
 	// DryRun is off because it saves nothing. Turn it on to check a new source of readings. See journal/meter-readings.md.
 	DryRun bool `help:"Print what would change, and save nothing."`
@@ -34,7 +39,7 @@ type dealAdjust struct {
 const maxOwnReason = 900
 
 func (c *dealAdjust) format() (f meters.Format, err error) {
-	f = meters.Format{Interval: c.Interval, Decimal: meters.DecimalMark(c.Decimal), Dates: meters.DateOrder(c.Dates)}
+	f = meters.Format{Interval: c.Interval, Decimal: meters.DecimalMark(c.Decimal), Dates: meters.DateOrder(c.Dates), EndDay: meters.EndDay(c.EndDay), Confirmed: c.Confirm}
 	if c.Zone != "" {
 		f.Zone, err = config.Zone(c.Zone)
 	}
@@ -65,21 +70,26 @@ func (c *dealAdjust) Run(ctx context.Context) error {
 		return err
 	}
 	return c.withBoth(func(member *client.Member, o *office.Client) error {
-		adjuster := meters.Adjuster{Member: member, Office: o, Without: office.Positions(c.Without), Reason: c.Reason, Timeout: 3 * c.Timeout, DryRun: c.DryRun}
+		adjuster := meters.Adjuster{Member: member, Office: o, Without: office.Positions(c.Without), Reason: c.Reason, Timeout: 3 * c.Timeout, DryRun: c.DryRun, Confirmed: c.Confirm}
 		report, err := adjuster.Run(ctx, readings)
-		if printErr := c.print(report.Changed, err); printErr != nil {
-			return printErr
-		}
-		verb := map[bool]string{false: "Adjusted", true: "To adjust"}[c.DryRun]
-		fmt.Fprintf(os.Stderr, "%s: %d. Deals that had the right amount: %d. Deals of these members that lack a reading, and keep their amount: %d.\n",
-			verb, len(report.Changed), report.Standing, report.Unmetered)
-		if len(report.Changed)+report.Standing == 0 {
-			from, to := readings.Span()
-			fmt.Fprintf(os.Stderr, "These readings cover no deal. They were read as going from %s to %s; if that is wrong, check the file's times, --dates and --zone.\n",
-				from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
-		}
-		return nil
+		c.tell(report, err == nil)
+		return c.print(report.Changed, err)
 	})
+}
+
+// tell names the deals that the readings leave open. It counts the others only after a run that has got through them all.
+func (c *dealAdjust) tell(report meters.Report, isWhole bool) {
+	out := bufio.NewWriter(os.Stderr)
+	defer out.Flush()
+	for _, f := range report.Unmetered {
+		lack := map[bool]string{false: "No reading", true: "Only some readings"}[f.HasReadings()]
+		fmt.Fprintf(out, "%s for %v.\n", lack, &f.Sale)
+	}
+	if isWhole {
+		verb := map[bool]string{false: "Adjusted", true: "To adjust"}[c.DryRun]
+		fmt.Fprintf(out, "%s: %d. Deals that had the right amount: %d. Deals that lack a reading, and keep their amount: %d.\n",
+			verb, len(report.Changed), report.Standing, len(report.Unmetered))
+	}
 }
 
 // An adjustedDeal is one line of the output.

@@ -10,9 +10,34 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
-// halfadjust PROFILE TRADE REVISION WH saves what `sealed deal adjust` would have, had it been killed after its trade to the seller.
+// halfvoid PROFILE TRADE saved|queued leaves what `sealed deal void --reason fraud` would have, had it been killed at its trade to the seller.
+func halfvoid(ts *testscript.TestScript, _ bool, args []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	defer cancel()
+	m, err := client.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	defer m.Close()
+	id, err := client.ParseID(args[1])
+	ts.Check(err)
+	_, v, err := deal.Read(ctx, m, id)
+	ts.Check(err)
+	body, err := deal.VoidBody(v.Terms, "fraud")
+	ts.Check(err)
+	outbox, err := profileFlag{Profile: ts.MkAbs(args[0])}.outbox(m)
+	ts.Check(err)
+	half := client.Request{Reference: fmt.Sprint("sealed/void/", v.Deal, "/2/", v.Terms.Seller), To: v.Terms.Seller, Body: body}
+	if args[2] == "queued" {
+		_, err = outbox.Add(ctx, half)
+	} else {
+		_, _, err = outbox.SubmitRequest(ctx, half)
+	}
+	ts.Check(err)
+}
+
+// halfadjust PROFILE TRADE REVISION WH saves what `sealed deal adjust` would have for a reading of an hour, had it been killed after its trade to the seller.
 func halfadjust(ts *testscript.TestScript, _ bool, args []string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
@@ -26,7 +51,9 @@ func halfadjust(ts *testscript.TestScript, _ bool, args []string) {
 	var a deal.Adjustment
 	a.Revision, _ = strconv.ParseUint(args[2], 10, 64)
 	a.AmountWh, _ = strconv.ParseUint(args[3], 10, 64)
-	body, err := deal.AdjustBody(v.Terms, a, fmt.Sprintf("By the seller's meter, %d of the deal's %d Wh were delivered.", a.AmountWh, v.Terms.AmountWh))
+	delivery := officeapi.Delivery{Start: v.Terms.Start.Unix(), End: v.Terms.End.Unix()}
+	hour := officeapi.Delivery{Start: delivery.Start, End: delivery.Start + 3600}
+	body, err := deal.AdjustBody(v.Terms, a, officeapi.MeteredReason(delivery, hour, int64(a.AmountWh), int64(v.Terms.AmountWh)))
 	ts.Check(err)
 	_, _, err = m.Place(ctx, client.Order{
 		Reference: fmt.Sprint("sealed/adjust/", v.Deal, "/", a.Revision, "/2/", v.Terms.Seller), To: v.Terms.Seller,

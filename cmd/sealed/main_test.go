@@ -47,7 +47,7 @@ func TestTranscripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide, "mark": mark, "monitor": monitor,
-			"soon": soon, "sell": sell, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave, "halfadjust": halfadjust,
+			"soon": soon, "sell": sell, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave, "halfadjust": halfadjust, "halfvoid": halfvoid,
 		},
 	})
 }
@@ -64,7 +64,7 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// field VARIABLE FILE KEY... sets a variable to a text in a JSON file.
+// field VARIABLE FILE KEY... sets a variable to a text or a small number in a JSON file.
 func field(ts *testscript.TestScript, _ bool, args []string) {
 	var v any
 	ts.Check(json.Unmarshal([]byte(ts.ReadFile(args[1])), &v))
@@ -75,7 +75,7 @@ func field(ts *testscript.TestScript, _ bool, args []string) {
 			v = v.(map[string]any)[key]
 		}
 	}
-	ts.Setenv(args[0], v.(string))
+	ts.Setenv(args[0], fmt.Sprint(v))
 }
 
 // crash [-wipe] NAME... kills processes of the cluster in run.

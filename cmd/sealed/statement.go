@@ -113,7 +113,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 		print = c.printCorrections
 	}
 	return c.withBiller(ctx, func(o biller) error {
-		summary, err := print(ctx, o, p)
+		summary, err := c.unlessStale(print)(ctx, o, p)
 		if summary != nil {
 			c.report(os.Stderr, summary, err == nil)
 		}

@@ -8,10 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/ops/bulk"
 	"tidewater.example/sealed/office"
 )
 
@@ -53,11 +52,15 @@ func (c *dealVoid) Run(ctx context.Context) error {
 	})
 }
 
-// voidsAtOnce bounds the deals that are being voided. Each waits for one read and two saves in turn.
-const voidsAtOnce = 64
-
 // voidAll voids the deals that stand as the ledger ends now, and prints the receipts of each once it is void.
 func (c *dealVoid) voidAll(ctx context.Context, member *client.Member, o *office.Client) error {
+	name, err := member.Name(ctx)
+	if err != nil {
+		return err
+	}
+	if name != deal.Office { // or else each deal would be read, and fail by itself
+		return client.ErrNotAuthorized.Errorf("only the member named %s can void deals", deal.Office)
+	}
 	outbox, err := c.outbox(member)
 	if err != nil {
 		return err
@@ -67,30 +70,37 @@ func (c *dealVoid) voidAll(ctx context.Context, member *client.Member, o *office
 		return err
 	}
 	var printing sync.Mutex
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(voidsAtOnce)
-	for _, id := range trades {
-		workers.Go(func() error {
-			receipts, err := c.voidListed(ctx, outbox, id)
-			if err != nil {
-				return fmt.Errorf("%w; trade %v is not void yet, and running this again does the rest", err, id)
-			}
-			printing.Lock()
-			defer printing.Unlock()
-			for _, receipt := range receipts {
-				err = printReceipt(receipt, err)
-			}
+	outcomes, err := bulk.Each(ctx, member, trades, c.Timeout, func(ctx context.Context, id client.ID) error {
+		receipts, err := c.voidListed(ctx, outbox, id)
+		if err != nil {
 			return err
-		})
-	}
-	if err := workers.Wait(); err != nil {
+		}
+		printing.Lock()
+		defer printing.Unlock()
+		for _, receipt := range receipts {
+			err = printReceipt(receipt, err)
+		}
 		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w; not every deal is void yet, and running this again does the rest", err)
 	}
-	fmt.Fprintf(os.Stderr, "Deals voided: %d, up to position %d. The member can make more until its key is replaced or removed, so run this again then.\n", len(trades), summary.Through)
+	var left []error
+	for i, outcome := range outcomes {
+		if errors.Is(outcome, client.ErrWrittenOff) {
+			outcome = client.ErrWrittenOff.Errorf("trade %v is written off, so it cannot be voided, and an office that has it still bills it; take it off the bills by hand", trades[i])
+		} else if outcome != nil {
+			outcome = fmt.Errorf("%w; trade %v is not void yet", outcome, trades[i])
+		}
+		if outcome != nil {
+			left = append(left, outcome)
+		}
+	}
+	fmt.Fprintf(os.Stderr, "Deals voided: %d, up to position %d. The member can make more until its key is replaced or removed, so run this again then.\n", len(trades)-len(left), summary.Through)
 	if summary.LostSince > 0 {
 		fmt.Fprintf(os.Stderr, "Trades written off since position %d: %d. Run this again if any is recovered.\n", c.After, summary.LostSince)
 	}
-	return nil
+	return errors.Join(left...)
 }
 
 // standing returns the trades after c.After that accepted a deal of the member's which has not ended. Corrections leave out one that has.
@@ -111,8 +121,6 @@ func (c *dealVoid) standing(ctx context.Context, o *office.Client) (trades []cli
 
 // voidListed holds the office's word against the ledger first, since a void cannot be undone.
 func (c *dealVoid) voidListed(ctx context.Context, outbox *client.Outbox, id client.ID) ([]*client.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
 	saved, v, err := deal.Read(ctx, outbox.Member(), id)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package meters
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,65 +9,71 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/ops/bulk"
 	"tidewater.example/sealed/office"
 )
 
-const (
-	// atOnce bounds the deals that are being adjusted. Each waits for one read and two saves in turn.
-	atOnce = 64
-	// maxPasses bounds how often a run lists the deals and finds more to change, as when late deals keep coming.
-	maxPasses = 3
-)
+// maxPasses bounds how often a run lists the deals and finds more to change, as when late deals keep coming.
+const maxPasses = 3
 
 // An Adjuster brings the deals on a ledger into line with readings.
 type Adjuster struct {
-	Member  *client.Member // the one named deal.Office
-	Office  *office.Client
-	Without office.Positions // the written-off trades that the caller has accounted for
-	Reason  string           // is added to each adjustment's own
-	Timeout time.Duration    // for one deal
-	DryRun  bool             // it only reports what it would change
+	Member    *client.Member // the one named deal.Office
+	Office    *office.Client
+	Without   office.Positions // the written-off trades that the caller has accounted for
+	Reason    string           // is added to each adjustment's own
+	Timeout   time.Duration    // for one deal
+	DryRun    bool             // it only reports what it would change
+	Confirmed []Doubt
 }
 
 // A Report says what a run has done, and what it has left.
 type Report struct {
 	Changed   []Finding // by position; each has the amount that was in force before
 	Standing  int       // the deals that have readings, and had the right amount already
-	Unmetered int       // the deals in the readings' span whose sellers are in the file, but that lack some reading
-	Unsettled []Finding // those of Unmetered that are known to be short
-	Unread    []error   // why some deals that should change could not be read
+	Unmetered []Finding // the deals in the readings' span that lack some reading, or all
 }
 
-// Run adjusts each deal whose readings give another amount than the one in force. It then lists the deals again, and succeeds
-// only once the office bills them all as the readings say. After an error the report has what was done, and a repeat does the rest.
+// Run adjusts each deal whose readings give another amount than the one in force, or whose share is stale.
+// It then lists the deals again, and succeeds only once the office bills them all as the readings say.
+// After an error the report has what was done, and a repeat does the rest.
 func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _ error) {
 	if err := a.checkNames(ctx, readings); err != nil {
 		return report, err
 	}
-	skipped := make(map[deal.ID]bool)
+	var failures []error
+	failed := make(map[deal.ID]bool)
 	for pass := 0; ; pass++ {
 		sales, err := a.list(ctx, readings)
 		if err != nil {
+			return report, errors.Join(append(failures, err)...)
+		}
+		s, err := sortOut(Plan(readings, sales), readings, a.Confirmed)
+		if err != nil {
 			return report, err
 		}
-		due := report.sortOut(Plan(readings, sales))
-		due = slices.DeleteFunc(due, func(f Finding) bool { return skipped[f.Deal] })
+		report.Standing, report.Unmetered = max(s.standing-len(report.Changed), 0), s.unmetered
+		due := slices.DeleteFunc(s.due, func(f Finding) bool { return failed[f.Deal] })
 		switch {
-		case a.DryRun:
-			report.Changed = due
-			return report, report.leftovers()
-		case len(due) == 0:
-			report.Standing = max(report.Standing-len(report.Changed), 0)
-			return report, report.leftovers()
+		case a.DryRun || len(due) == 0:
+			report.Changed = append(report.Changed, due...)
+			return report, errors.Join(slices.Concat(failures, s.unsettled)...)
 		case pass == maxPasses:
 			return report, client.ErrUnavailable.Errorf("the office still has %d deals at other amounts than the readings give; "+
 				"see that no other run is adjusting them, and run this again", len(due))
 		}
-		if err := a.adjustAll(ctx, due, &report, skipped); err != nil {
+		outcomes, err := bulk.Each(ctx, a.Member, due, a.Timeout, a.adjust)
+		for i, outcome := range outcomes {
+			if outcome == nil {
+				report.Changed = append(report.Changed, due[i])
+			} else {
+				failures, failed[due[i].Deal] = append(failures, fmt.Errorf("%w; %v keeps its amount", outcome, &due[i].Sale)), true
+			}
+		}
+		if err != nil {
 			return report, fmt.Errorf("%w; running this again is safe, and does the rest", err)
 		}
 	}
@@ -86,6 +93,10 @@ func (a *Adjuster) checkNames(ctx context.Context, readings Readings) error {
 		named[card.Name] = true
 	}
 	for _, name := range readings.Members() {
+		cut := slices.IndexFunc(readings[name], func(r Reading) bool { return r.Cut == CutInName })
+		if cut >= 0 && slices.ContainsFunc(roster.Cards, func(c client.Card) bool { return c.Name != name && strings.HasPrefix(c.Name, name) }) {
+			return errCut(readings[name][cut].Line)
+		}
 		if !named[name] {
 			return client.ErrUnknownMember.Errorf("line %d: %q has never been a member; give the name as the roster has it", readings[name][0].Line, name)
 		}
@@ -93,7 +104,7 @@ func (a *Adjuster) checkNames(ctx context.Context, readings Readings) error {
 	return nil
 }
 
-// list returns the deals that stand, that deliver within the readings' span, and whose sellers have readings.
+// list returns the deals that stand, and that deliver within the readings' span.
 func (a *Adjuster) list(ctx context.Context, readings Readings) (sales []Sale, _ error) {
 	p := office.Period{Without: a.Without}
 	p.From, p.To = readings.Span()
@@ -101,92 +112,42 @@ func (a *Adjuster) list(ctx context.Context, readings Readings) (sales []Sale, _
 		return nil, client.ErrMalformed.Errorf("the readings go from %s to %s, which is over 366 days; look for a mistyped year, or split the file",
 			p.From.Format(time.RFC3339), p.To.Format(time.RFC3339))
 	}
-	_, err := a.Office.Items(ctx, p, func(s *office.Share) error {
+	summary, err := a.Office.Items(ctx, p, func(s *office.Share) error {
 		switch {
-		case s.Side != office.Sold || readings[s.Member] == nil:
+		case s.Side != office.Sold:
 		case s.SignedWh <= 0 || !s.DeliveryStart.Before(s.DeliveryEnd):
 			return client.ErrMalformed.Errorf("the office lists trade %v with terms that no deal has", s.Trade)
 		default:
-			sales = append(sales, Sale{s.Trade, s.Position, s.Deal, s.Member, s.Counterparty, s.DeliveryStart, s.DeliveryEnd, s.SignedWh, s.AmountWh, s.Revision})
+			sales = append(sales, Sale{s.Trade, s.Position, s.Deal, s.Member, s.Counterparty, s.DeliveryStart, s.DeliveryEnd, s.SignedWh, s.AmountWh, s.Revision, false})
 		}
 		return nil
 	})
+	if err != nil || !slices.ContainsFunc(sales, func(s Sale) bool { return s.Revision > 0 }) {
+		return sales, err
+	}
+	p.AsOf, p.Without = summary.AsOf, summary.Without
+	stale, err := a.Office.StaleShares(ctx, p)
+	if errors.Is(err, errors.ErrUnsupported) { // then no statement fails for them either
+		err = nil
+	}
+	for i := range sales {
+		_, sales[i].IsStale = slices.BinarySearchFunc(stale, sales[i].Position, func(s office.StaleShare, position uint64) int { return cmp.Compare(s.Position, position) })
+	}
 	return sales, err
 }
 
-// sortOut counts the findings anew, and returns those that call for an adjustment.
-func (r *Report) sortOut(findings []Finding) (due []Finding) {
-	r.Standing, r.Unmetered, r.Unsettled = 0, 0, nil
-	for _, f := range findings {
-		switch {
-		case !f.Whole():
-			r.Unmetered++
-			if f.DeliveredWh() < f.BilledWh {
-				r.Unsettled = append(r.Unsettled, f)
-			}
-		case f.DeliveredWh() == f.BilledWh:
-			r.Standing++
-		default:
-			due = append(due, f)
-		}
-	}
-	return due
-}
-
-// leftovers returns an error for each deal that is known to be billed for another amount than was delivered.
-func (r *Report) leftovers() error {
-	left := slices.Clone(r.Unread)
-	for _, f := range r.Unsettled {
-		left = append(left, client.ErrMalformed.Errorf("trade %v is at least %d Wh short, and keeps its amount; give readings of %s for all of its delivery, from %s to %s",
-			f.Trade, f.ShortWh, f.Seller, f.Start.Format(time.RFC3339), f.End.Format(time.RFC3339)))
-	}
-	return errors.Join(left...)
-}
-
-// adjustAll stops at the first failure, unless that is one deal's own.
-func (a *Adjuster) adjustAll(ctx context.Context, due []Finding, report *Report, skipped map[deal.ID]bool) error {
-	outcomes := make([]error, len(due))
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(atOnce)
-	for i := range due {
-		workers.Go(func() error {
-			outcomes[i] = ctx.Err()
-			if outcomes[i] == nil {
-				outcomes[i] = a.adjust(ctx, &due[i])
-			}
-			if errors.Is(outcomes[i], errUnread) {
-				return nil
-			}
-			return outcomes[i]
-		})
-	}
-	err := workers.Wait()
-	for i, outcome := range outcomes {
-		if outcome == nil {
-			report.Changed = append(report.Changed, due[i])
-		} else if errors.Is(outcome, errUnread) {
-			report.Unread, skipped[due[i].Deal] = append(report.Unread, outcome), true
-		}
-	}
-	return err
-}
-
-var errUnread = errors.New("its terms cannot be read, so it keeps its amount; settle the difference by other means")
-
 // adjust reads the deal's terms from the ledger, since the adjustment must carry them. That also checks the office's word.
-func (a *Adjuster) adjust(ctx context.Context, f *Finding) error {
-	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-	defer cancel()
+func (a *Adjuster) adjust(ctx context.Context, f Finding) error {
 	_, v, err := deal.Read(ctx, a.Member, f.Trade)
 	if errors.Is(err, client.ErrWrittenOff) {
-		return fmt.Errorf("%w, and %w", client.ErrWrittenOff.Errorf("trade %v delivered %d Wh, but is written off", f.Trade, f.DeliveredWh()), errUnread)
+		return client.ErrWrittenOff.Errorf("a deal that delivered %d Wh is written off, so settle the difference by other means", f.DeliveredWh())
 	} else if err != nil {
-		return fmt.Errorf("reading trade %v: %w", f.Trade, err)
+		return err
 	}
 	if !f.matches(v) {
-		return office.ErrBadInbox.Errorf("the office lists trade %v with other terms than the ledger has", f.Trade)
+		return office.ErrBadInbox.Errorf("the office lists a deal with other terms than the ledger has")
 	}
-	reason := fmt.Sprintf("By the seller's meter, %d of the deal's %d Wh were delivered. %s", f.DeliveredWh(), f.SignedWh, a.Reason)
+	reason := officeapi.MeteredReason(f.delivery(), f.read, f.DeliveredWh(), f.SignedWh) + " " + a.Reason
 	_, err = deal.Adjust(ctx, a.Member, v.Terms, f.Revision, uint64(f.DeliveredWh()), strings.TrimSpace(reason))
 	return err
 }

@@ -2,12 +2,14 @@ package meters
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 // A Sale is a deal that stands, as an office lists it.
@@ -20,13 +22,20 @@ type Sale struct {
 	SignedWh      int64
 	BilledWh      int64  // its amount in force
 	Revision      uint64 // of the adjustment that set that, or zero
+	IsStale       bool   // its seller's other deals have changed since that adjustment
 }
 
 // before returns the signed Wh that are due before a time, by the rule that statements use.
 func (s *Sale) before(t time.Time) int64 {
-	start, end := s.Start.Unix(), s.End.Unix()
-	wh, _ := mulDiv(s.SignedWh, min(max(t.Unix(), start), end)-start, end-start)
-	return wh
+	return s.delivery().Within(s.SignedWh, s.Start.Unix(), t.Unix())
+}
+
+func (s *Sale) delivery() officeapi.Delivery {
+	return officeapi.Delivery{Start: s.Start.Unix(), End: s.End.Unix()}
+}
+
+func (s *Sale) String() string {
+	return fmt.Sprintf("trade %v of %s (%s to %s)", s.Trade, s.Seller, s.Start.UTC().Format(time.RFC3339), s.End.UTC().Format(time.RFC3339))
 }
 
 // mulDiv returns a·b/c and its remainder, for b ≤ c.
@@ -41,13 +50,29 @@ type Finding struct {
 	Sale
 	ShortWh int64         // in the part of its delivery that has readings
 	metered time.Duration // the length of that part
+
+	aloneShortWh int64              // what ShortWh would be if its seller had no other deal
+	read         officeapi.Delivery // from the start of its first reading to the end of its last
+	cutLine      int                // of a reading that has left it short, and may have lost digits
 }
 
 // DeliveredWh returns the amount for which the sale is to be billed, if it is Whole.
 func (f *Finding) DeliveredWh() int64 { return f.SignedWh - f.ShortWh }
 
+// HasReadings reports whether the readings cover any of the delivery.
+func (f *Finding) HasReadings() bool { return f.metered > 0 }
+
 // Whole reports whether the readings cover all of the delivery.
 func (f *Finding) Whole() bool { return f.metered == f.End.Sub(f.Start) }
+
+// crowdedOutBy is how many times over a seller must have sold what it fed in, before a deal that its meter covers waits for a person.
+// A cloud does not do that, and a sham deal does. No limit rules such deals out: see journal/one-meaning.md.
+const crowdedOutBy = 100
+
+// isCrowdedOut reports whether the meter shows all of the sale, and the seller's other deals leave it almost nothing.
+func (f *Finding) isCrowdedOut() bool {
+	return f.aloneShortWh == 0 && f.SignedWh >= crowdedOutBy && f.DeliveredWh()*crowdedOutBy < f.SignedWh
+}
 
 // A claim is one sale's part of a reading.
 type claim struct {
@@ -71,24 +96,29 @@ func Plan(readings Readings, sales []Sale) []Finding {
 		for k := first; k < len(own) && own[k].Start.Before(f.End); k++ {
 			r := &own[k]
 			f.metered += time.Duration(min(r.End.Unix(), f.End.Unix())-max(r.Start.Unix(), f.Start.Unix())) * time.Second
-			claims[r] = append(claims[r], claim{Finding: f, wh: f.before(r.End) - f.before(r.Start)})
+			f.read = officeapi.Delivery{Start: own[first].Start.Unix(), End: r.End.Unix()}
+			wh := f.before(r.End) - f.before(r.Start)
+			f.aloneShortWh += max(wh-r.Wh, 0)
+			claims[r] = append(claims[r], claim{Finding: f, wh: wh})
 		}
 	}
 	for r, rivals := range claims {
-		shareOut(r.Wh, rivals)
+		if isShort := shareOut(r.Wh, rivals); isShort && r.Cut == CutInEnergy {
+			rivals[0].cutLine = r.Line
+		}
 	}
 	return findings
 }
 
 // shareOut divides what was delivered among claims, which are in order of position. The shares are rounded down, and the Wh that
 // are left go to the largest remainders, and among equal ones to the earliest deals. So the shares add up to the reading.
-func shareOut(delivered int64, claims []claim) {
+func shareOut(delivered int64, claims []claim) (isShort bool) {
 	var sold int64
 	for _, c := range claims {
 		sold += c.wh
 	}
 	if sold <= delivered {
-		return
+		return false
 	}
 	left := delivered
 	for i := range claims {
@@ -102,4 +132,5 @@ func shareOut(delivered int64, claims []claim) {
 	for _, c := range claims[:left] {
 		c.ShortWh--
 	}
+	return true
 }

@@ -3,6 +3,17 @@
 // [Parse] reads a table as spreadsheets save it, [Plan] shares each reading out among its seller's deals, and [Adjuster]
 // saves the result on the ledger. A plan goes by the amounts that the parties signed, so the same readings always come
 // to the same amounts, however often a run is repeated or cut short. See journal/meter-readings.md.
+//
+// Parse takes a file only if it has exactly one meaning. It works in steps, and each accounts for all that it is given:
+//
+//   - records.go cuts the text into records, so that no quote can hide a line.
+//   - table.go shows each record to be the header, a reading, a total that adds up, or something that cannot be a reading.
+//   - slips.go finds the rows that may have been cut short, or whose cells may be in other columns.
+//   - amounts.go and dates.go read each column in the one way that fits all of its cells.
+//   - times.go turns what the clocks showed into instants.
+//   - others.go holds the remaining cells, and the totals, against that result.
+//
+// See journal/one-meaning.md.
 package meters
 
 import (
@@ -21,20 +32,48 @@ import (
 type Reading struct {
 	Start, End time.Time
 	Wh         int64
-	Line       int    // of the file
-	rest       string // of its row, by which two meters that read the same differ from a line that is given twice
+	Line       int // of the file
+	Cut        Cut
 }
+
+// A Cut is the cell within which a file ends with no line end, and which may so have lost its last characters.
+// The file cannot tell, so the Adjuster refuses such a reading wherever more characters would change a bill.
+type Cut int
+
+// The cells that are still valid when they are cut short.
+const (
+	NotCut Cut = iota
+	CutInEnergy
+	CutInName
+)
 
 // Readings has each member's, in order of time. No two of one member overlap.
 type Readings map[string][]Reading
 
 // A Format says what a file cannot say of itself. Each field may be zero, and is asked for only if the file needs it.
 type Format struct {
-	Interval time.Duration  // the length of each reading, if no column gives its end
-	Zone     *time.Location // of the times that have no offset
-	Decimal  DecimalMark
-	Dates    DateOrder
+	Interval  time.Duration  // the length of each reading, if no column gives its end
+	Zone      *time.Location // of the times that have no offset
+	Decimal   DecimalMark
+	Dates     DateOrder
+	EndDay    EndDay
+	Confirmed []Doubt
 }
+
+// A Doubt is something that looks like a slip, and may be meant. It is refused unless the caller confirms it.
+type Doubt string
+
+// The doubts.
+const (
+	Whole    Doubt = "whole"    // the file is whole, though its last line has no line end
+	Columns  Doubt = "columns"  // every cell is in its column, and no other column bears on the readings
+	Repeats  Doubt = "repeats"  // equal rows are one reading, and not two meters
+	Gaps     Doubt = "gaps"     // the readings are as short as is said, though there are regular gaps between them
+	NoDeals  Doubt = "no-deals" // the readings may meet no deal
+	Oversold Doubt = "oversold" // a deal may be cut to almost nothing by its seller's far larger ones
+)
+
+func (f Format) confirms(d Doubt) bool { return slices.Contains(f.Confirmed, d) }
 
 // Parse reads a file of readings whole, or refuses it by its line.
 func Parse(file []byte, f Format) (Readings, error) {
@@ -46,38 +85,38 @@ func Parse(file []byte, f Format) (Readings, error) {
 }
 
 func parse(file []byte, f Format) (Readings, error) {
-	t, err := readTable(file)
+	t, err := readTable(file, f)
 	if err != nil {
 		return nil, err
 	}
-	if !t.hasEnd && f.Interval == 0 {
+	if !t.hasEnd() && t.Interval == 0 {
 		return nil, errors.New("no column is named end, so say how long each reading lasts, as in --interval 15m")
 	}
-	amounts, err := t.amounts(f.Decimal)
-	if err != nil {
-		return nil, err
-	}
-	spans, err := t.spans(f.Dates)
-	if err != nil {
-		return nil, err
-	}
-	readings := make(Readings)
-	for i, r := range t.rows {
-		name := memberName(r.member)
-		if err := committee.CheckName(name); err != nil {
-			return nil, fmt.Errorf("line %d: the member's name %w", r.line, err)
+	for _, step := range []func() error{t.checkEnding, t.readNames, t.checkRemarks, t.checkAlignment, t.readAmounts, t.readStamps, t.readInstants, t.checkOthers, t.checkTotals} {
+		if err := step(); err != nil {
+			return nil, err
 		}
-		var previousEnd time.Time
-		if earlier := readings[name]; len(earlier) > 0 {
-			previousEnd = earlier[len(earlier)-1].End
-		}
-		start, end, err := spans[i].instants(f, previousEnd)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", r.line, err)
-		}
-		readings[name] = append(readings[name], Reading{start, end, amounts[i], r.line, r.rest})
 	}
-	return readings, readings.order()
+	return t.readings()
+}
+
+// readNames also groups the rows by member, in the file's order.
+func (t *table) readNames() error {
+	t.places = make(map[string]int)
+	for i := range t.rows {
+		r := &t.rows[i]
+		r.name = memberName(r.cell(t.member))
+		place, known := t.places[r.name]
+		if !known {
+			if err := committee.CheckName(r.name); err != nil {
+				return r.errorf("the member's name %w", err)
+			}
+			place = len(t.byMember)
+			t.places[r.name], t.byMember = place, append(t.byMember, nil)
+		}
+		t.byMember[place] = append(t.byMember[place], r)
+	}
+	return nil
 }
 
 // memberName undoes what spreadsheets and typists do to a name. Every name on a roster is in lower case.
@@ -88,26 +127,29 @@ func memberName(cell string) string {
 	return strings.ToLower(strings.TrimPrefix(cell, "'"))
 }
 
-// order sorts the readings, drops those that are given twice, and refuses those that overlap.
-func (all Readings) order() error {
-	for _, name := range all.Members() {
-		own := all[name]
-		slices.SortStableFunc(own, func(a, b Reading) int { return a.Start.Compare(b.Start) })
-		own = slices.CompactFunc(own, func(a, b Reading) bool {
-			return a.Start.Equal(b.Start) && a.End.Equal(b.End) && a.Wh == b.Wh && a.rest == b.rest
-		})
+// readings refuses rows that overlap. Each member's rows are in order of time by now.
+func (t *table) readings() (Readings, error) {
+	all := make(Readings, len(t.byMember))
+	for _, own := range t.byMember {
+		kept := append(make([]Reading, 0, len(own)), own[0].Reading)
 		for i := 1; i < len(own); i++ {
-			if own[i].Start.Before(own[i-1].End) {
-				return fmt.Errorf("lines %d and %d both give %s a reading for %s; keep one, or give their sum if the member has two meters",
-					own[i-1].Line, own[i].Line, name, own[i].Start.Format(time.RFC3339))
+			before, r := own[i-1], own[i]
+			switch {
+			case !r.Start.Before(before.End):
+				kept = append(kept, r.Reading)
+			case !slices.Equal(before.cells, r.cells):
+				return nil, fmt.Errorf("lines %d and %d both give %s a reading for %s; keep one, or give their sum if the member has two meters",
+					before.line, r.line, r.name, r.Start.Format(time.RFC3339))
+			case !t.confirms(Repeats):
+				return nil, fmt.Errorf("lines %d and %d are equal; give their sum if %s has two meters, or give --confirm repeats if they are one reading", before.line, r.line, r.name)
 			}
 		}
-		all[name] = own
+		all[own[0].name] = kept
 	}
-	return nil
+	return all, nil
 }
 
-// Members returns those that have readings, in the order in which the file begins to list them.
+// Members returns those that have readings, by the line of the earliest.
 func (all Readings) Members() (names []string) {
 	for name := range all {
 		names = append(names, name)
@@ -127,47 +169,4 @@ func (all Readings) Span() (from, to time.Time) {
 		}
 	}
 	return from, to
-}
-
-// settle parses each row in the one way that suits the whole file, out of two. If both suit it and differ, it takes the way
-// that choose gives for the first row that differs. So a file is never read partly in one way, and never by a silent guess.
-func settle[Way, Value comparable](rows []row, ways []Way, parse func(row, Way) (Value, error), choose func(row) (Way, error)) ([]Value, error) {
-	values, furthest := make(map[Way][]Value), -1
-	var failure error // of the way that got furthest, which is likely to be the one that was meant
-	for _, way := range ways {
-		parsed, err := parseEach(rows, func(r row) (Value, error) { return parse(r, way) })
-		if err == nil {
-			values[way] = parsed
-		} else if len(parsed) > furthest {
-			furthest, failure = len(parsed), err
-		}
-	}
-	first, second := values[ways[0]], values[ways[len(ways)-1]]
-	switch {
-	case first == nil && second == nil:
-		return nil, failure
-	case first == nil:
-		return second, nil
-	case second == nil:
-		return first, nil
-	}
-	for i, r := range rows {
-		if first[i] != second[i] {
-			way, err := choose(r)
-			return values[way], err
-		}
-	}
-	return first, nil
-}
-
-// parseEach returns the values of the rows before the first that fails.
-func parseEach[Value any](rows []row, parse func(row) (Value, error)) (values []Value, _ error) {
-	for _, r := range rows {
-		value, err := parse(r)
-		if err != nil {
-			return values, fmt.Errorf("line %d: %w", r.line, err)
-		}
-		values = append(values, value)
-	}
-	return values, nil
 }

@@ -38,14 +38,18 @@ func inUTF16(text string) string {
 func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	const want = "007 06-01T10:00 15 600; elm 06-13T11:45 15 1255"
 	for name, file := range map[string]string{
-		"plain":      "member,start,delivered_wh\n007,2027-06-01T12:00:00+02:00,600\nelm,2027-06-13T11:45:00Z,1255",
-		"German":     "\ufeffsep=;\r\nZählerstände\r\n;;\r\nMember;Start;Delivered (kWh)\r\n;;kWh\r\n=\"007\";01.06.2027 12:00;0,6\r\nElm;13.06.27 13:45;1,255\r\nSumme;;1,855\r\n;;\r\n",
-		"American":   "delivered_wh,note,start,member\r\"600\",\"two\nlines\",6/1/27 12:00 PM,\"=\"\"007\"\"\"\r\"1,255\",,6/13/27 1:45 PM,elm\r",
-		"British":    inUTF16("member\tstart\tend\tdelivered_wh\n007\t01/06/2027 12:00\t01/06/2027 12:15\t599.5 Wh\nelm\t13/06/2027 13:45\t13/06/2027 14:00\t1.2554E+03\n"),
-		"grouped":    "member;start;delivered_wh\n'007;1 Jun 2027 12:00;600\nelm;13-Jun-27 13:45;1.255\n",
-		"spaced":     "member, start, delivered kWh,\n 007 , 2027/06/01 12:00, .6,\n  \nelm, 2027-06-13 17:15+0530, １.２５５,\n",
-		"serial":     "member;start;delivered_wh\n007;46539,5;600\nelm;46551,5729166667;1\u00a0255\n",
-		"sent twice": "member,start,delivered_wh\n007,2027-06-01 12:00,600\nelm,2027-06-13 13:45,1255\n007,2027-06-01T10:00Z,600\n",
+		"plain":        "member,start,delivered_wh\n007,2027-06-01T12:00:00+02:00,600\nelm,2027-06-13T11:45:00Z,1255",
+		"German":       "\ufeffsep=;\r\nZählerstände\r\n;;\r\nMember;Start;Delivered (kWh)\r\n;;kWh\r\n=\"007\";01.06.2027 12:00;0,6\r\nElm;13.06.27 13:45;1,255\r\nSumme;;1,855\r\n;;\r\n",
+		"American":     "delivered_wh,note,start,member\r\"600\",\"two\nlines\",6/1/27 12:00 PM,\"=\"\"007\"\"\"\r\"1,255\",,6/13/27 1:45 PM,elm\r",
+		"British":      inUTF16("member\tstart\tend\tdelivered_wh\n007\t01/06/2027 12:00\t01/06/2027 12:15\t599.5 Wh\nelm\t13/06/2027 13:45\t13/06/2027 14:00\t1.2554E+03\n"),
+		"grouped":      "member;start;delivered_wh\n'007;1 Jun 2027 12:00;600\nelm;13-Jun-27 13:45;1.255\n",
+		"spaced":       "member, start, delivered kWh,\n 007 , 2027/06/01 12:00, .6,\n  \nelm, 2027-06-13 17:15+0530, １.２５５,\n",
+		"serial":       "member;start;delivered_wh\n007;46539,5;600\nelm;46551,5729166667;1\u00a0255\n",
+		"joined":       "member,start,delivered_wh\n007,2027-06-01 12:00,600\n\ufeffmember,start,delivered_wh\nelm,2027-06-13 13:45,1255\nExported on 2027-07-01\n",
+		"Finnish":      "Z\xe4hler\nmember;start;delivered_wh\n007;1.6.2027 12.00;600\nelm;2027.06.13 13:45;1\xa0255\n;;1\xa0855\n",
+		"subtotals":    "member,start,delivered_wh\n007,01-06-27 12:00,600\n007 Total,,600\nelm,13-06-27 13:45,1255\nelm Ergebnis,,1255\nTotaal,,1855\nAverage,,927.5\n",
+		"two flows":    "Member,Start,Delivered (kWh),Fed in (kWh),Time zone\n007,2027-06-01 12:00,0.02,0.6,CEST\nelm,2027-06-13 13:45,0,1.255,Europe/Berlin\n",
+		"last seconds": "member,start,end,delivered_wh\n007,2027-06-01 12:00,2027-06-01 12:14:59,600\nelm,2027-06-13 13:45,2027-06-13 13:59:59,1255\n",
 	} {
 		decimal := map[string]DecimalMark{"American": Point, "grouped": Comma}[name] // their Wh could have three decimals
 		got, err := Parse([]byte(file), Format{Interval: 15 * time.Minute, Zone: berlin, Decimal: decimal})
@@ -72,22 +76,47 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 		header + noon + "1.5\n" + noon + `"1,5"`:    "line 3",
 		header + noon + "5\n" + noon + "6":          "lines 2 and 3",
 		header + noon + "5\nelm,2027-06-01 12:05,5": "lines 2 and 3",
-		"meter," + header + "east," + noon + "5\nwest," + noon + "5":        "lines 2 and 3",
-		"member,start,delivered_kwh,note\n" + noon + "0,85,":                "more cells",
-		header + "elm,01/06/2027 12:00,5":                                   "--dates",
-		header + "elm,13/06/2027 12:00,5\nelm,06/14/2027 12:00,5":           "line 3",
-		header + "elm,2027-06-31 12:00,5":                                   "is no time",
-		header + "elm,,5":                                                   "is no time",
-		header + "elm,46539.51,5":                                           "no whole minute",
-		header + "elm,2027-03-28 02:15,5":                                   "skip or repeat",
-		header + "elm,2027-10-31 02:15,5":                                   "skip or repeat",
-		header + ",2027-06-01 12:00,5":                                      "the member's name",
-		"member,start,delivered_wh,note\n" + noon + "5,\"a\n" + noon + "6,": "quote is not closed",
-		"member,start,end,delivered_wh\n" + noon + "2027-06-01 12:00,5":     "not after its start",
-		"member,start,end,delivered_wh\n" + noon + "2027-06-01 13:00,5":     "--interval is 15m",
-		"member;start;delivered_kwh\nelm;2027-06-01 12:00;1.255":            "--decimal",
-		"member;start;delivered_wh\nelm;2027-06-01 12:00;850.000":           "--decimal",
-		header + noon + `"850,000"`:                                         "--decimal",
+		"meter," + header + "east," + noon + "5\nwest," + noon + "5": "lines 2 and 3",
+		"member,start,delivered_kwh,note\n" + noon + "0,85,":         "in quotes",
+		"elm,2027-06-01 11:00,5\n" + header + noon + "5":             "line 1: looks like a reading",
+		header + noon + "5\n" + noon + "5":                           "--confirm repeats",
+		header + noon + "1200¹":                                      "is no number",
+		header + noon + "5\nTotal,,905\n":                            "not the sum",
+		header + noon + "5\noak,,5\n":                                "label it Total",
+		header + noon + "5\nmember,start,delivered_kwh\n":            "another header",
+		header + noon + "5\noak;2027-06-01 12:00;5\n":                "not in the header's columns",
+		header + ",,kWh\n" + noon + "5":                              `the unit "kWh"`,
+		header + "elm,2027-06-01 13:00-14:00,5":                      "range",
+		header + "elm,2027-06-01 06:00-07:00,5":                      "range",
+		header + "elm,27/06/01 12:00,5":                              "--dates year-first",
+		header + "elm,06.01.2027 12:00 PM,5":                         "--dates month-first",
+		header + "elm,06/01/2027 12:00,5\noak,13/06/2027 12:00,5":    "--dates",
+		header + "elm,2027-06-01,5":                                  "no time of day",
+		header + noon + "5\nelm,2027-06-01 13:00,5\nelm,2027-06-01 14:00,5\nelm,2027-06-01 15:00,5\nelm,2027-06-01 16:00,5": "1h0m0s apart",
+		"member,start,delivered_wh,unit\n" + noon + "5,kWh":                                                                 `the unit "kWh"`,
+		"member,start,delivered_wh,tz\n" + noon + "5,UTC":                                                                   `its tz is "UTC"`,
+		"member,start,delivered_wh,minutes\n" + noon + "5,60":                                                               `its minutes is "60"`,
+		"member,start,delivered_wh,until\n" + noon + "5,13:00":                                                              `its until is "13:00"`,
+		"member,start,delivered_wh,direction\n" + noon + "5,Import":                                                         "its direction",
+		"member,start,delivered_wh,received_wh\n" + noon + "5,9000":                                                         "fed_in_wh",
+		"member,start,delivered_wh,meter\n" + noon + "50":                                                                   "--confirm whole",
+		"member,start,delivered_wh,used_wh\n" + noon + "5,7\noak,2027-06-01 12:00,7\n":                                      "fewer cells",
+		"member,start,price,delivered_wh,note\n" + noon + "0,25,600\n":                                                      "in quotes",
+		"member;start;delivered_kwh\nelm;2027-06-01 12:00;0,6\noak;2027-06-01 12:00;2.500":                                  "another mark",
+		header + "elm,01/06/2027 12:00,5":                                                                                   "--dates",
+		header + "elm,13/06/2027 12:00,5\nelm,06/14/2027 12:00,5":                                                           "line 3",
+		header + "elm,2027-06-31 12:00,5":                                                                                   "is no time",
+		header + "elm,,5":                                                                                                   "is no time",
+		header + "elm,46539.51,5":                                                                                           "no whole minute",
+		header + "elm,2027-03-28 02:15,5":                                                                                   "skip or repeat",
+		header + "elm,2027-10-31 02:15,5":                                                                                   "skip or repeat",
+		header + ",2027-06-01 12:00,5":                                                                                      "the member's name",
+		"member,start,delivered_wh,note\n" + noon + "5,\"a\n" + noon + "6,":                                                 "quote is not closed",
+		"member,start,end,delivered_wh\n" + noon + "2027-06-01 12:00,5":                                                     "not after its start",
+		"member,start,end,delivered_wh\n" + noon + "2027-06-01 13:00,5":                                                     "--interval is 15m",
+		"member;start;delivered_kwh\nelm;2027-06-01 12:00;1.255":                                                            "--decimal",
+		"member;start;delivered_wh\nelm;2027-06-01 12:00;850.000":                                                           "--decimal",
+		header + noon + `"850,000"`:                                                                                         "--decimal",
 	} {
 		got, err := Parse([]byte(file), Format{Interval: 15 * time.Minute, Zone: berlin})
 		if !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), says) {
@@ -102,7 +131,7 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 	if got, err := Parse([]byte("member,start,delivered_kwh\n"+noon+"1.255"), Format{Interval: time.Hour, Zone: time.UTC}); summary(got) != "elm 06-01T12:00 60 1255" {
 		t.Errorf("kWh with three decimals: %s, %v", summary(got), err)
 	}
-	got, err := Parse([]byte(header+"elm,01/06/2027 12:00,1.255"), Format{time.Hour, time.UTC, Comma, MonthFirst})
+	got, err := Parse([]byte(header+"elm,01/06/2027 12:00,1.255"), Format{Interval: time.Hour, Zone: time.UTC, Decimal: Comma, Dates: MonthFirst})
 	if err != nil || summary(got) != "elm 01-06T12:00 60 1255" {
 		t.Errorf("with the cures: %s, %v", summary(got), err)
 	}
@@ -119,22 +148,24 @@ func TestAnUnquotedCommaNeverCutsAReadingShort(t *testing.T) {
 		noted + elm + "1,250.5,",
 		noted + elm + "1.250,5,",
 		noted + elm + "8,5E-01,",
+		noted + elm + "0,85",
 		noted + elm + "0,85" + oak + "2",
+		noted + elm + "1,85" + oak + "2,",
 		unnamed + elm + "0,85",
 	} {
-		if got, err := Parse([]byte(file), f); !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "in quotes") {
+		if got, err := Parse([]byte(file+"\n"), f); !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "in quotes") {
 			t.Errorf("%q gives %s, %v", file, summary(got), err)
 		}
 	}
 	for _, file := range []string{
-		noted + elm + "1,85" + oak + "2,",
-		noted + elm + "1,85" + oak + "2,7\nTotal,,3",
+		noted + elm + "1,85" + oak + "2.0,7\nTotal,,3",
+		strings.Replace(noted, "note", "used_kwh", 1) + elm + "1,85" + oak + "2,7",
 		noted + elm + "1,2 panels down" + oak + "2",
 		noted + elm + "1.0,85," + oak + "2,,",
 		unnamed + elm + "1,checked" + oak + "2,",
-		strings.ReplaceAll(unnamed+elm+"1,85"+oak+"2", ",", ";"),
+		strings.ReplaceAll(unnamed+elm+"1,85"+oak+"2,", ",", ";"),
 	} {
-		if got, err := Parse([]byte(file), f); summary(got) != "elm 06-01T12:00 60 1000; oak 06-01T12:00 60 2000" {
+		if got, err := Parse([]byte(file+"\n"), f); summary(got) != "elm 06-01T12:00 60 1000; oak 06-01T12:00 60 2000" {
 			t.Errorf("%q gives %s, %v", file, summary(got), err)
 		}
 	}
@@ -151,6 +182,51 @@ func TestLocalTimesAcrossAChangeOfTheClocks(t *testing.T) {
 	const want = "elm 03-28T00:00 60 1; elm 03-28T01:00 60 2; elm 10-30T23:00 60 3; elm 10-31T00:00 60 4; elm 10-31T01:00 60 5; elm 10-31T22:00 60 6"
 	if got, err := Parse([]byte(file), Format{Zone: berlin}); err != nil || summary(got) != want {
 		t.Errorf("%s, %v", summary(got), err)
+	}
+}
+
+func TestADayIsAsLongAsItsZoneMakesIt(t *testing.T) {
+	const daily, ended = "member,start,delivered_wh\n", "member,start,end,delivered_wh\n"
+	day := 24 * time.Hour
+	for _, c := range []struct {
+		file   string
+		format Format
+		want   string
+	}{
+		{daily + "elm,2027-10-31,1", Format{Zone: berlin, Interval: day}, "elm 10-30T22:00 1500 1"},
+		{daily + "elm,2027-03-27T23:00:00Z,1", Format{Zone: berlin, Interval: day}, "elm 03-27T23:00 1380 1"},
+		{daily + "elm,2027-03-28T00:00:00Z,1", Format{Zone: berlin, Interval: day}, "elm 03-28T00:00 1440 1"},
+		{daily + "elm,2027-10-31T00:00:00+02:00,1", Format{Interval: day}, "--zone"},
+		{daily + "elm,2027-10-31 00:00,1", Format{Zone: berlin, Interval: 6 * time.Hour}, "elm 10-30T22:00 420 1"},
+		{daily + "elm,2027-10-31 01:00,1\nelm,2027-10-31 02:00,1\nelm,2027-10-31 03:00,1", Format{Zone: berlin, Interval: time.Hour}, "only one reading"},
+		{daily + "elm,2027-06-01 06:00-07:00,1", Format{Interval: time.Hour}, "range"},
+		{daily + "elm,2027-06-01 12:00-07:00,1", Format{Interval: time.Hour}, "elm 06-01T19:00 60 1"},
+		{ended + "elm,2027-10-31 00:00,2027-10-31 03:00,1", Format{Zone: berlin}, "elm 10-30T22:00 240 1"},
+		{ended + "elm,2027-06-01,2027-06-30,1", Format{Zone: berlin}, "elm 05-31T22:00 43200 1"},
+		{ended + "elm,2027-06-01,2027-07-01,1", Format{Zone: berlin}, "elm 05-31T22:00 43200 1"},
+		{ended + "elm,2027-06-01 00:00,2027-06-30 00:00,1", Format{Zone: berlin}, "--end-day"},
+		{ended + "elm,2027-06-07,2027-06-13,1", Format{Zone: berlin}, "--end-day"},
+		{ended + "elm,2027-06-07,2027-06-13,1", Format{Zone: berlin, EndDay: Included}, "elm 06-06T22:00 10080 1"},
+		{ended + "elm,2027-06-07,2027-06-14,1\nelm,2027-06-14,2027-06-21,2", Format{Zone: berlin}, "elm 06-06T22:00 10080 1; elm 06-13T22:00 10080 2"},
+	} {
+		got, err := Parse([]byte(c.file+"\n"), c.format)
+		if err == nil && summary(got) != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q gives %s, %v; want %s", c.file, summary(got), err, c.want)
+		}
+	}
+}
+
+func TestWhatIsConfirmedIsTaken(t *testing.T) {
+	const noted, elm = "member,start,delivered_wh,note\n", "elm,2027-06-01 12:00,5"
+	for doubt, file := range map[Doubt]string{Whole: noted + elm, Columns: noted + elm + ",850\n", Repeats: noted + elm + "\n" + elm + "\n", Gaps: noted + "elm,2027-06-01,5\n"} {
+		f := Format{Interval: time.Hour, Zone: time.UTC}
+		if _, err := Parse([]byte(file), f); err == nil || !strings.Contains(err.Error(), "--confirm "+string(doubt)) {
+			t.Errorf("%q gives %v", file, err)
+		}
+		f.Confirmed = []Doubt{doubt}
+		if got, err := Parse([]byte(file), f); err != nil || len(got["elm"]) != 1 || got["elm"][0].Wh != 5 {
+			t.Errorf("with --confirm %s: %s, %v", doubt, summary(got), err)
+		}
 	}
 }
 
@@ -183,9 +259,45 @@ func TestAReadingIsSharedAmongItsSellersDeals(t *testing.T) {
 	if want := "1:34:true 2:33:true 3:133:true 4:7:false 5:4:false 6:0:true"; strings.Join(got, " ") != want {
 		t.Errorf("got %v, want %s", got, want)
 	}
-	var r Report
-	if due := r.sortOut(findings); len(due) != 4 || r.Unmetered != 2 || len(r.Unsettled) != 1 || r.leftovers() == nil {
-		t.Errorf("%d are due, and the report is %+v", len(due), r)
+	if s, err := sortOut(findings, readings, nil); err != nil || len(s.due) != 4 || len(s.unmetered) != 2 || len(s.unsettled) != 1 {
+		t.Errorf("they are sorted as %+v, %v", s, err)
+	}
+}
+
+func TestWhatTheReadingsCannotSettleIsNamed(t *testing.T) {
+	sale := func(seller string, minutes int, signed, billed int64) Sale {
+		return Sale{Seller: seller, Start: minute(0), End: minute(minutes), SignedWh: signed, BilledWh: billed}
+	}
+	stale := sale("elm", 15, 5000, 1000)
+	stale.IsStale = true
+	sham := []Sale{sale("elm", 15, 1000, 1000), sale("elm", 15, 1e9, 1e9)}
+	for name, c := range map[string]struct {
+		sales     []Sale
+		cut       Cut
+		confirmed Doubt
+		want      string
+	}{
+		"short in a part, after it was lowered": {sales: []Sale{sale("elm", 60, 4400, 3500)}, want: "0 due, 1 unmetered, 1 unsettled"},
+		"whole in a part, after it was lowered": {sales: []Sale{sale("elm", 60, 4000, 3500)}, want: "0 due, 1 unmetered, 1 unsettled"},
+		"whole in a part":                       {sales: []Sale{sale("elm", 60, 4000, 4000)}, want: "0 due, 1 unmetered, 0 unsettled"},
+		"a seller with no reading":              {sales: []Sale{sale("elm", 15, 9, 9), sale("oak", 15, 9, 5)}, want: "0 due, 1 unmetered, 0 unsettled"},
+		"no deal is met":                        {sales: []Sale{sale("oak", 15, 9, 9)}, want: "--confirm no-deals"},
+		"no deal is expected":                   {confirmed: NoDeals, want: "0 due, 0 unmetered, 0 unsettled"},
+		"a cut number that lowers a deal":       {sales: []Sale{sale("elm", 15, 5000, 5000)}, cut: CutInEnergy, want: "line 2: has no line end"},
+		"a cut number that lowers none":         {sales: []Sale{sale("elm", 15, 900, 500)}, cut: CutInEnergy, want: "1 due, 0 unmetered, 0 unsettled"},
+		"stale at the right amount":             {sales: []Sale{stale}, want: "1 due, 0 unmetered, 0 unsettled"},
+		"beside a sham deal":                    {sales: sham, want: "1 due, 0 unmetered, 1 unsettled"},
+		"beside a true one as large":            {sales: sham, confirmed: Oversold, want: "2 due, 0 unmetered, 0 unsettled"},
+	} {
+		readings := Readings{"elm": {{Start: minute(0), End: minute(15), Wh: 1000, Line: 2, Cut: c.cut}}}
+		s, err := sortOut(Plan(readings, c.sales), readings, []Doubt{c.confirmed})
+		got := fmt.Sprintf("%d due, %d unmetered, %d unsettled", len(s.due), len(s.unmetered), len(s.unsettled))
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
 	}
 }
 

@@ -1,39 +1,53 @@
 package meters
 
 import (
-	"encoding/csv"
 	"errors"
-	"fmt"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/unicode/norm"
-
 	"tidewater.example/sealed/internal/base/text"
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // maxPreamble is how many records may stand above the header, such as a title or the details of an export.
 const maxPreamble = 50
 
-// A table is the cells of a file that matter, as text.
+// A table is a file whose records have been told apart.
 type table struct {
+	Format
+	header
 	separator rune
-	unit      unit
-	hasEnd    bool
-	width     int // of the header
-	named     int // the same, without any empty cells at its end
-	column    struct{ member, start, end, amount int }
-	rows      []row
+	rows      []row          // the readings, in the file's order
+	byMember  [][]*row       // the same, for each member
+	places    map[string]int // of each member in byMember
+	totals    []total
+	remarks   []record // the other records below the header that have any digit
+	last      record   // of the file, whatever it is
+	rounding  float64  // the most Wh by which a reading may differ from what its meter counted
 }
 
+// A row is a record that is a reading. Each step of parse fills in a part.
 type row struct {
-	line                       int
-	member, start, end, amount string
-	rest                       string // the other cells, joined
-	width                      int
-	next                       string // the cell after the energy
+	record
+	Reading
+	name     string
+	from, to stamp // the second is zero if the file has no column end
+}
+
+// A header is the record that names the columns.
+type header struct {
+	names                      []string // as letters gives them, without any empty ones at the end
+	member, start, end, energy int      // the places of those columns, or -1
+	unit                       unit
+	width                      int // with the empty names
+}
+
+func (h *header) hasEnd() bool { return h.end >= 0 }
+
+func (h *header) isRead(column int) bool {
+	return column == h.member || column == h.start || column == h.end || column == h.energy
 }
 
 // A unit is the name of one of energy, in lower case.
@@ -46,22 +60,48 @@ const (
 
 var errNoHeader = errors.New("no line names the columns member, start, and delivered_wh or delivered_kwh; save the readings as CSV under such a header")
 
-// readTable finds the header, which also shows the separator, and takes the rows below it.
-func readTable(file []byte) (*table, error) {
-	// Compatibility forms turn no-break spaces and full-width digits into plain ones.
-	content := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(norm.NFKC.String(string(text.Decode(file))))
-	for _, separator := range ",;\t" {
-		records := csv.NewReader(strings.NewReader(content))
-		records.Comma, records.FieldsPerRecord, records.LazyQuotes, records.TrimLeadingSpace = separator, -1, true, separator != '\t'
-		t := &table{separator: separator}
-		err := t.readHeader(records)
-		if err == nil {
-			return t, t.readRows(records)
-		} else if !errors.Is(err, errNoHeader) {
+// readTable finds the header, which also shows the separator, and accounts for every other record.
+func readTable(file []byte, f Format) (*table, error) {
+	content := strings.ReplaceAll(strings.ReplaceAll(string(text.Decode(file)), "\r\n", "\n"), "\r", "\n")
+	t := &table{Format: f}
+	headerLine, err := t.findHeader(content)
+	if err != nil {
+		return nil, err
+	}
+	t.rows = make([]row, 0, min(strings.Count(content, "\n"), len(content)/16))
+	for r, err := range records(content, t.separator) {
+		switch {
+		case r.line < headerLine:
+			err = t.checkTitle(r) // by its whole text, so its quotes do not matter
+		case err == nil:
+			err = t.take(r)
+		}
+		if err != nil {
 			return nil, err
 		}
+		t.last = r
 	}
-	return nil, errNoHeader
+	if len(t.rows) == 0 {
+		return nil, errors.New("the file has a header, and no readings below it")
+	}
+	return t, nil
+}
+
+func (t *table) findHeader(content string) (line int, _ error) {
+	for _, t.separator = range ",;\t" {
+		seen := 0
+		for r := range records(content, t.separator) {
+			h, err := headerOf(r)
+			if !errors.Is(err, errNoHeader) {
+				t.header = h
+				return r.line, err
+			}
+			if seen++; seen == maxPreamble {
+				break
+			}
+		}
+	}
+	return 0, errNoHeader
 }
 
 // letters returns a column's name without its case, spaces and marks, so that "Delivered (kWh)" is delivered_kwh.
@@ -74,118 +114,82 @@ func letters(cell string) string {
 	}, cell)
 }
 
-func (t *table) readHeader(records *csv.Reader) error {
-	for range maxPreamble {
-		names, err := records.Read()
-		if err != nil {
-			break
+// oppositeFlow matches a column beside which "delivered" may be what the grid delivered, as North American and Dutch meters have it.
+var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?(k?wh)?$`)
+
+func headerOf(r record) (h header, _ error) {
+	for _, cell := range r.cells {
+		h.names = append(h.names, letters(cell))
+	}
+	flow := "delivered"
+	if slices.Contains(h.names, "fedinwh") || slices.Contains(h.names, "fedinkwh") {
+		flow = "fedin"
+	}
+	roles := slices.Clone(h.names)
+	for i, name := range h.names {
+		if u := unit(strings.TrimPrefix(name, flow)); u != unit(name) && (u == wattHours || u == kilowattHours) {
+			roles[i], h.unit = "the energy", u
 		}
-		for i := range names {
-			names[i] = letters(names[i])
-			if u := unit(strings.TrimPrefix(names[i], "delivered")); u != unit(names[i]) && (u == wattHours || u == kilowattHours) {
-				names[i], t.unit = "delivered_", u
-			}
+	}
+	h.member, h.start, h.end, h.energy = slices.Index(roles, "member"), slices.Index(roles, "start"), slices.Index(roles, "end"), slices.Index(roles, "the energy")
+	if min(h.member, h.start, h.energy) < 0 {
+		return h, errNoHeader
+	}
+	for i, role := range roles {
+		if h.isRead(i) && slices.Contains(roles[i+1:], role) {
+			return h, r.errorf("two columns give %s; remove one", role)
 		}
-		c := &t.column
-		c.member, c.start, c.end, c.amount = slices.Index(names, "member"), slices.Index(names, "start"), slices.Index(names, "end"), slices.Index(names, "delivered_")
-		if min(c.member, c.start, c.amount) < 0 {
-			continue
+		if flow == "delivered" && oppositeFlow.MatchString(role) {
+			return h, r.errorf("beside %q, the column %q may be what the member consumed; name the column of what it fed in fed_in_%s", r.cells[i], r.cells[h.energy], h.unit)
 		}
-		for _, first := range []int{c.member, c.start, c.end, c.amount} {
-			if first >= 0 && slices.Contains(names[first+1:], names[first]) {
-				line, _ := records.FieldPos(0)
-				return fmt.Errorf("line %d: two columns give %s; remove one", line, strings.TrimSuffix(names[first], "_"))
-			}
+	}
+	h.width = len(h.names)
+	for h.names[len(h.names)-1] == "" {
+		h.names = h.names[:len(h.names)-1]
+	}
+	return h, nil
+}
+
+// checkTitle refuses a record above the header unless it cannot be a reading.
+func (t *table) checkTitle(r record) error {
+	inColumns := hasDigit(r.cell(t.energy)) && timeShape.MatchString(r.cell(t.start)) && committee.CheckName(memberName(r.cell(t.member))) == nil
+	if inColumns && !timeShape.MatchString(r.cell(t.energy)) || mayBeReading(r.text) {
+		return r.errorf("looks like a reading, and is above the header, as when a file is sorted or joined; move the header to the top, or remove the line")
+	}
+	return t.checkUnits(&r, false)
+}
+
+func hasDigit(cell string) bool {
+	return strings.ContainsFunc(cell, func(r rune) bool { return r >= '0' && r <= '9' })
+}
+
+// take accounts for the header, or for a record below it.
+func (t *table) take(r record) error {
+	member, start, energy := r.cell(t.member), r.cell(t.start), r.cell(t.energy)
+	isTimed := hasDigit(start) && (timeShape.MatchString(start) || labelOf(start) == noLabel)
+	switch {
+	case isTimed && (member != "" || energy != ""):
+		t.rows = append(t.rows, row{record: r, Reading: Reading{Line: r.line}})
+		return nil
+	case mayBeReading(r.text) && (t.hasNoTotalLabel(r) || !hasDigit(energy)):
+		return r.errorf("looks like a reading, but its cells are not in the header's columns; separate them by %q, and put them in the header's order", t.separator)
+	case hasDigit(energy) && !strings.HasPrefix(energy, "="):
+		if t.hasNoTotalLabel(r) && (timeShape.MatchString(member) || committee.CheckName(memberName(member)) == nil) {
+			return r.errorf("has an energy, and %q is no time; give its start, or label it Total if it is one", start)
 		}
-		t.hasEnd, t.width = c.end >= 0, len(names)
-		t.named = t.width
-		for names[t.named-1] == "" {
-			t.named--
-		}
+		t.totals = append(t.totals, total{r, len(t.rows)})
 		return nil
 	}
-	return errNoHeader
-}
-
-func (t *table) readRows(records *csv.Reader) error {
-	for {
-		cells, err := records.Read()
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			return err
-		}
-		cell := func(i int) string {
-			if i < 0 || i >= len(cells) {
-				return ""
-			}
-			return strings.TrimSpace(cells[i])
-		}
-		line, _ := records.FieldPos(0)
-		r := row{line, cell(t.column.member), cell(t.column.start), cell(t.column.end), cell(t.column.amount), t.rest(cells), len(cells), cell(t.column.amount + 1)}
-		switch {
-		case slices.ContainsFunc(cells, t.swallowsRows):
-			return fmt.Errorf("line %d: a quote is not closed, so the lines after it would be lost; remove it, or close it", line)
-		case t.isDecoration(r, cells):
-		case strings.TrimSpace(strings.Join(cells[min(t.width, len(cells)):], "")) != "":
-			return fmt.Errorf("line %d: has more cells than the header, as when a number has a comma in it; put such a number in quotes", line)
-		default:
-			t.rows = append(t.rows, r)
-		}
-	}
-	if len(t.rows) == 0 {
-		return errors.New("the file has a header, and no readings below it")
-	}
-	return t.checkCommas()
-}
-
-// checkCommas refuses a row whose energy an unquoted comma may have cut in two. Such a row has a number when its energy
-// and the next cell are joined, and is wider than the named columns or than some other row.
-func (t *table) checkCommas() error {
-	if t.separator != ',' {
+	if again, err := headerOf(r); err == nil && slices.Equal(again.names, t.names) {
 		return nil
 	}
-	narrowest := t.named
-	for _, r := range t.rows {
-		narrowest = min(narrowest, r.width)
+	holdsNothing := letters(energy) == "" || unit(letters(energy)) == t.unit || strings.HasPrefix(energy, "=") && !t.hasNoTotalLabel(r)
+	isRemark := member == "" && start == ""
+	if !holdsNothing && !isRemark {
+		return r.errorf("is neither a reading nor the first header again; remove it, or give the rows below it in a file of their own if it is another header")
 	}
-	for _, r := range t.rows {
-		if joined := r.amount + "," + r.next; r.width > narrowest && r.amount != "" && (numbers[Point].MatchString(joined) || numbers[Comma].MatchString(joined)) {
-			return fmt.Errorf("line %d: has more cells than another line, and %q may be one number; put it in quotes, or else give every column a name and every line as many cells", r.line, joined)
-		}
+	if hasDigit(r.text) {
+		t.remarks = append(t.remarks, r)
 	}
-	return nil
-}
-
-// rest joins the cells of the columns that are not read.
-func (t *table) rest(cells []string) string {
-	var joined strings.Builder
-	for i, cell := range cells {
-		if c := t.column; i != c.member && i != c.start && i != c.end && i != c.amount {
-			joined.WriteString(strings.TrimSpace(cell) + "\n")
-		}
-	}
-	return strings.TrimRight(joined.String(), "\n")
-}
-
-// swallowsRows reports whether a cell goes on over a line that looks like a row of its own. A note may well have two lines.
-func (t *table) swallowsRows(cell string) bool {
-	_, rest, _ := strings.Cut(cell, "\n")
-	return strings.Count(rest, string(t.separator)) >= t.width-1 && strings.ContainsAny(rest, "0123456789")
-}
-
-// isDecoration reports whether a row holds no reading: it is empty, or has only units, a total or the end of a fence.
-func (t *table) isDecoration(r row, cells []string) bool {
-	if letters(strings.Join(cells, "")) == "" {
-		return true
-	}
-	if letters(r.start) != "" && !isTotal(r.start) {
-		return false
-	}
-	isUnits := r.member == "" && unit(letters(r.amount)) == t.unit
-	return isUnits || slices.ContainsFunc(cells, isTotal)
-}
-
-func isTotal(cell string) bool {
-	return slices.Contains([]string{"total", "totals", "grandtotal", "sum", "summe", "gesamt"}, letters(cell))
+	return t.checkUnits(&r, false)
 }

@@ -1,0 +1,206 @@
+package books
+
+// A reading is shared among its seller's deals, so a later deal or ending leaves the amounts of the others out of date.
+// Only the readings can give the new amounts. The office can tell that they are needed, from the order of the trades.
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"math"
+	"slices"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/office"
+)
+
+// A metered is a deal that stands, and whose amount follows from readings.
+type metered struct {
+	accepted, adjusted int64 // the positions
+	read               span  // of those readings
+	isLowered, isStale bool
+}
+
+// A rival is a deal that has come or gone.
+type rival struct {
+	seller          string
+	delivery        span
+	accepted, ended int64 // the positions; the second is zero if it stands
+}
+
+// outdates reports whether a rival for the same time would now give a deal another share than it had at its adjustment.
+func (r rival) outdates(m *metered) bool {
+	if r.ended == 0 {
+		return r.accepted > m.adjusted
+	}
+	return m.isLowered && r.accepted < m.adjusted && r.ended > m.adjusted
+}
+
+// A sharing holds a period's metered deals against their rivals.
+type sharing struct {
+	ofSeller map[string][]metered // by the start of their readings, once all are there
+	reach    span                 // of all their readings
+	longest  int64                // of those
+	earliest int64                // of their adjustments
+	ended    []rival
+}
+
+// Stale gives each the deals of a period whose shares of a reading are out of date at its closing. The books must have reached through.
+func (b *Books) Stale(ctx context.Context, p office.Period, through uint64, each func(*office.StaleShare) error) (*office.Summary, error) {
+	if p.Member != "" { // a buyer would learn of its seller's other deals
+		return nil, client.ErrMalformed.Errorf("stale shares are listed for all members together")
+	}
+	return b.tally(ctx, p, through, func(t *tally) error {
+		s := &sharing{ofSeller: make(map[string][]metered), reach: t.period, earliest: math.MaxInt64}
+		if err := t.scanChanged(ctx, t.period, s.note); err != nil || len(s.ofSeller) == 0 {
+			return err
+		}
+		if err := t.meetRivals(ctx, s); err != nil {
+			return err
+		}
+		return s.emitStale(each)
+	})
+}
+
+// note takes in a deal with those of its changes that count, which are in order.
+func (s *sharing) note(sold *sale, changes []change, counts func(int64) bool) {
+	stood := standingOf(sold, changes, counts)
+	if !stood.stands() || stood.revision == 0 {
+		s.noteEnded(sold, changes, counts)
+		return
+	}
+	for _, c := range slices.Backward(changes) {
+		if c.kind != string(deal.KindAdjust) || c.revision != stood.revision || c.wh != stood.wh {
+			continue
+		}
+		read, isMetered := officeapi.MeteredSpan(string(c.reason), officeapi.Delivery{Start: sold.start, End: sold.end})
+		if isMetered {
+			m := metered{accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, isLowered: stood.wh < sold.wh}
+			s.ofSeller[sold.seller] = append(s.ofSeller[sold.seller], m)
+			s.reach = span{min(s.reach.from, read.Start), max(s.reach.to, read.End)}
+			s.longest, s.earliest = max(s.longest, read.End-read.Start), min(s.earliest, c.position)
+		}
+		return
+	}
+}
+
+// noteEnded keeps a deal if it has ended.
+func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) bool) {
+	stood := standingOf(sold, changes, counts)
+	if stood.accepted == 0 || stood.stands() {
+		return
+	}
+	for i, c := range changes {
+		if standingOf(sold, changes[:i+1], counts).ended {
+			s.ended = append(s.ended, rival{sold.seller, span{sold.start, sold.end}, stood.accepted, c.position})
+			return
+		}
+	}
+}
+
+// meet marks the deals that a rival outdates.
+func (s *sharing) meet(r rival) {
+	own := s.ofSeller[r.seller]
+	first, _ := slices.BinarySearchFunc(own, r.delivery.from-s.longest, func(m metered, from int64) int { return cmp.Compare(m.read.from, from) })
+	for i := first; i < len(own) && own[i].read.from < r.delivery.to; i++ {
+		if own[i].read.overlaps(r.delivery) && r.outdates(&own[i]) {
+			own[i].isStale = true
+		}
+	}
+}
+
+// meetRivals also looks beyond the period, as far as any reading reaches.
+func (t *tally) meetRivals(ctx context.Context, s *sharing) error {
+	for _, beyond := range []span{{s.reach.from, t.period.from}, {t.period.to, s.reach.to}} {
+		if err := t.scanChanged(ctx, beyond, s.noteEnded); err != nil {
+			return err
+		}
+	}
+	for _, own := range s.ofSeller {
+		slices.SortFunc(own, func(a, b metered) int { return cmp.Compare(a.read.from, b.read.from) })
+	}
+	for _, r := range s.ended {
+		s.meet(r)
+	}
+	then := closing{uint64(s.earliest), t.closed.without.UpTo(uint64(s.earliest))}
+	since := &comparison{books: t.books, from: then, to: t.closed, period: s.reach}
+	since.clearOfSales, since.clearOfChanges = t.index.clearOf(s.reach)
+	return since.walk(ctx, nil, func(steps []step) error {
+		for _, late := range steps {
+			if late.kind == deal.KindDeal {
+				s.meet(rival{seller: late.sold.seller, delivery: span{late.sold.start, late.sold.end}, accepted: late.position})
+			}
+		}
+		return nil
+	})
+}
+
+// scanChanged gives each the deals that overlap a window and have changes in the closing. Its cost follows those, and not all deals.
+func (t *tally) scanChanged(ctx context.Context, w span, each func(*sale, []change, func(int64) bool)) error {
+	for _, class := range t.classes {
+		for from := w.from - class.seconds + 1; !class.oneSided && w.from < w.to && from < w.to; {
+			err := t.books.read(ctx, func(v *view) error {
+				var next sql.NullInt64 // only saves time, since the sums prove each span
+				if err := v.query(`SELECT min(start_s) FROM changes WHERE class_s = $1 AND start_s >= $2`, []any{class.seconds, from}, []any{&next}, func() {}); err != nil {
+					return err
+				}
+				starts := span{from, w.to}
+				if next.Valid {
+					starts.to = min(max(next.Int64, from)+changesTogether, w.to)
+				}
+				from = starts.to
+				return t.changedIn(v, class.seconds, starts, w, each)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *tally) changedIn(v *view, class int64, starts, w span, each func(*sale, []change, func(int64) bool)) error {
+	var c change
+	var firsts []change
+	ofDeal := make(map[string][]change)
+	err := v.delivered(&c, class, starts, func() {
+		if !t.closed.has(c.position) {
+			return
+		}
+		if ofDeal[string(c.deal)] == nil {
+			firsts = append(firsts, c)
+		}
+		ofDeal[string(c.deal)] = append(ofDeal[string(c.deal)], c)
+	})
+	if err != nil {
+		return err
+	}
+	sales, err := v.dealsOf(firsts)
+	for id, sold := range sales {
+		if sold.overlaps(w) {
+			each(sold, decisive(ofDeal[id], t.closed), t.closed.has)
+		}
+	}
+	return err
+}
+
+// emitStale goes by position.
+func (s *sharing) emitStale(each func(*office.StaleShare) error) error {
+	var stale []office.StaleShare
+	for seller, own := range s.ofSeller {
+		for _, m := range own {
+			if m.isStale {
+				stale = append(stale, office.StaleShare{Position: uint64(m.accepted), Seller: seller, From: utc(m.read.from), To: utc(m.read.to)})
+			}
+		}
+	}
+	slices.SortFunc(stale, func(a, b office.StaleShare) int { return cmp.Compare(a.Position, b.Position) })
+	for i := range stale {
+		if err := each(&stale[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package office
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// A StaleShare is a deal that was adjusted to its share of some readings, before its seller made or ended another deal for that time.
+// Its amount may be wrong until `sealed deal adjust` is given those readings again.
+type StaleShare struct {
+	Position uint64    `json:"position"` // of the trade that accepted the deal, as in a Share
+	Seller   string    `json:"seller"`
+	From     time.Time `json:"from"` // the span of those readings
+	To       time.Time `json:"to"`
+}
+
+// StaleShares returns those of a period's deals at its closing, by position, and fails as Statement does. The period must name no member.
+// An office of release 0.4.0 cannot tell, and the error then matches errors.ErrUnsupported.
+func (c *Client) StaleShares(ctx context.Context, p Period) (stale []StaleShare, _ error) {
+	_, err := callPeriod(ctx, c, officeapi.StalePath, p, func(s *StaleShare) error {
+		stale = append(stale, *s)
+		return checkNames(s.Seller)
+	})
+	if errors.Is(err, client.ErrMalformed) && strings.Contains(err.Error(), "no such call") {
+		err = errors.Join(errors.ErrUnsupported, err)
+	}
+	return stale, err
+}
