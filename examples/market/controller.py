@@ -43,7 +43,7 @@ def is_wanted(offer: dict[str, Any], house: str, market: str, forecast: dict[dat
 def key_for(start: datetime) -> str:
     """Names the quarter's one deal. The ledger saves one trade for a key, so not even a second offer can sell the same surplus twice.
 
-    The key must follow from the quarter alone. It is dated two days before, which is no later than any bid for it.
+    The key must follow from the quarter alone. It is dated two days before, and the market takes no bid until later than that.
     """
     return f"at:{start - timedelta(days=2):%Y-%m-%dT%H:%M:%SZ}/quarter"
 
@@ -62,7 +62,11 @@ def main(agent_url: str, token_file: str, market: str, day: str, forecast_file: 
         left = json.loads(progress.read_text())
     except (FileNotFoundError, ValueError):
         desk = find(agent, market)
-        desk.call(f"/days/{day}/bid", amounts)
+        try:
+            desk.call(f"/days/{day}/bid", amounts)
+        except Refused as refusal:
+            print(f"the market has refused the bid of {agent.name}: {refusal}", file=sys.stderr)
+            return 1
         left = desk.call(f"/days/{day}/offers")  # this waits until the day is closed
         note(progress, left)
     for offer in list(left):

@@ -40,6 +40,13 @@ def prices(supply: int, demand: int) -> tuple[int, int]:
     return sellers_get, buyers_pay
 
 
+def check_open(day: str) -> None:
+    """A house dates its key for a quarter two days before that quarter, and cannot accept an offer until that time has come."""
+    opens = datetime.fromisoformat(day + "T00:00:00Z") - timedelta(days=1)
+    if datetime.now(timezone.utc) < opens:
+        raise ValueError(f"the market for {day} opens at {stamp(opens)}")
+
+
 class Book:
     """All that the market must remember."""
 
@@ -48,6 +55,7 @@ class Book:
         self.run("CREATE TABLE IF NOT EXISTS settings (name PRIMARY KEY, value)")
         self.run("CREATE TABLE IF NOT EXISTS bids (day, house, amounts, PRIMARY KEY (day, house))")
         self.run("CREATE TABLE IF NOT EXISTS closed (day PRIMARY KEY, at)")
+        self.run("CREATE TABLE IF NOT EXISTS keys (house PRIMARY KEY, key)")
         self.run("INSERT OR IGNORE INTO settings VALUES ('secret', ?), ('cursor', 0)", secrets.token_bytes())
 
     def run(self, statement: str, *values: Any) -> list[Any]:
@@ -58,16 +66,20 @@ class Book:
         return self.run("SELECT value FROM settings WHERE name = ?", name)[0][0]
 
     def token(self, house: str) -> str:
-        return house + ":" + hmac.digest(self.setting("secret"), house.encode(), "sha256").hex()
+        """Follows from the key with which the house last joined, so that an earlier holder of its name or key can bid no more."""
+        key = "".join(" " + key for (key,) in self.run("SELECT key FROM keys WHERE house = ?", house))
+        return house + ":" + hmac.digest(self.setting("secret"), (house + key).encode(), "sha256").hex()
 
     def bid(self, day: str, house: str, amounts: list[int]) -> None:
         """A house may change its bid until the day is closed. A later one is ignored, so a repeat does no harm."""
+        check_open(day)
         self.run("INSERT OR REPLACE INTO bids SELECT ?, ?, ? WHERE NOT EXISTS (SELECT * FROM closed WHERE day = ?)", day, house, json.dumps(amounts), day)
 
     def bids(self, day: str) -> dict[str, list[int]]:
         return {house: json.loads(amounts) for house, amounts in self.run("SELECT house, amounts FROM bids WHERE day = ?", day)}
 
     def close(self, day: str) -> None:
+        check_open(day)
         self.run("INSERT OR IGNORE INTO closed VALUES (?, ?)", day, stamp(datetime.now(timezone.utc)))
 
 
@@ -96,8 +108,9 @@ def welcome(book: Book, agent: Agent, url: str) -> None:
     """Tells each member that writes to the market where to bid, and gives it a token. The ledger has shown who that member is."""
     for letter in agent.letters(after=book.setting("cursor")):
         house = letter["author_name"]
+        book.run("INSERT OR REPLACE INTO keys VALUES (?, ?)", house, letter["author"])
         try:
-            agent.call(f"/v1/trades?to={house}", {"url": url, "token": book.token(house)}, key=f"welcome/{house}")
+            agent.call(f"/v1/trades?to={house}", {"url": url, "token": book.token(house)}, key=f"welcome/{house}/{letter['id']}")
         except Refused as refusal:
             print(f"{house} gets no welcome: {refusal}", file=sys.stderr)
         book.run("UPDATE settings SET value = ? WHERE name = 'cursor'", letter["position"])
@@ -156,6 +169,9 @@ if __name__ == "__main__":
         case [database, "bids", day]:
             print(len(Book(database).bids(day)))
         case [database, "close", day]:
-            Book(database).close(day)
+            try:
+                Book(database).close(day)
+            except ValueError as error:
+                sys.exit(str(error))
         case _:
             sys.exit(__doc__)
