@@ -33,6 +33,7 @@ type news struct {
 	Time           time.Time
 	Current        bool
 	Outage, Office string
+	Calls          int // to gateways, since the driver started
 }
 
 type item struct {
@@ -183,6 +184,27 @@ func TestTypeScriptFollowsItsInboxThroughHandoversAndSharesCursorsWithGo(t *test
 	ts.watch(task{Profile: g.install(bob), Cursor: "6"}, contact).endsWith(code.Malformed)
 }
 
+// A call at the moment of a trade would show a gateway whose trade that is.
+func TestTypeScriptHearsThroughHandoversWithNoCallToAGateway(t *testing.T) {
+	g, ts := scriptedMarket(t)
+	g.Handover()
+	g.Trade(1, 100)
+	contact, _ := g.runOffice()
+	w := ts.watch(task{Profile: g.install(bob)}, contact)
+	w.hears(1, "1 other")
+	calls := w.last.Calls
+	for position, handovers := range []int{1, 3} {
+		for range handovers {
+			g.Handover()
+		}
+		g.Trade(1, 100)
+		w.hears(uint64(position+2), fmt.Sprint(position+2, " other"))
+	}
+	if w.last.Calls != calls || w.last.Cursor.Epoch() == 0 {
+		t.Errorf("the watch has made %d calls, and its cursor has the committee of epoch %d", w.last.Calls-calls, w.last.Cursor.Epoch())
+	}
+}
+
 func TestTypeScriptWatchesByNameThroughReplacedKeys(t *testing.T) {
 	t.Parallel()
 	g, ts := marketOn(newEarlierGrid(t)), newScript(t)
@@ -222,6 +244,7 @@ func TestTypeScriptTakesNoForgedWatch(t *testing.T) {
 		"a false seal":       {&officeapi.Block{Shared: flipped(r[1][1].(*officeapi.Block).Shared, 40)}, r[1][3]},
 		"after a later pong": slices.Concat(frames{&officeapi.Pong{Position: 2}}, r[1]),
 		"a false committee":  {&officeapi.Committee{Proven: []byte{1}}, r[1][3]},
+		"a false handover":   {&officeapi.Step{Encoded: []byte{1}}},
 		"a member's frame":   {&officeapi.Ping{}},
 	} {
 		t.Log(name)

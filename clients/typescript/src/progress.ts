@@ -2,7 +2,8 @@
 
 import type { Pushed } from "./frames.js";
 import type { Contents } from "./pushed.js";
-import { type Bytes, ensure, H4, hex, utf8 } from "./wire.js";
+import { parseSummary, type Summary } from "./summary.js";
+import { type Bytes, checking, ensure, H4, hex, unhex, utf8 } from "./wire.js";
 
 /** One of the member's trades, verified and judged. Other trades' positions are the office's word, and are 0 if there is none. */
 export type Item = Contents & {
@@ -58,7 +59,7 @@ export class Accepted {
   }
 }
 
-const CURSOR = /^((\d{1,15})(?:\.([0-9a-f]{16})(?:\.[0-9a-f]{296})?)?)(?:-([0-9a-f]{8}))?$/;
+const CURSOR = /^((\d{1,15})(?:\.([0-9a-f]{16})(?:\.([0-9a-f]{296}))?)?)(?:-([0-9a-f]{8}))?$/;
 
 const checksumOf = (text: string) => hex(H4("cursor-checksum", utf8(text)).subarray(0, 4));
 
@@ -74,9 +75,12 @@ export class Progress {
   /** By the position of each returned trade that was given, whether its deal had ended. */
   readonly #returned = new Map<number, boolean>();
 
-  /** Takes a cursor of Go's too, whose third part it has no use for, and one of 0.4.0, which has no checksum. */
+  /** The committee from which the trades after the caller's cursor are proven, if that cursor has one. */
+  readonly firstTrusted?: Summary;
+
+  /** Takes a cursor of Go's too, and one of 0.4.0, which has no checksum. */
   constructor(cursor: string | number = 0) {
-    const [, text, position, owner, checksum] = CURSOR.exec(String(cursor).trim()) ?? [];
+    const [, text, position, owner, summary, checksum] = CURSOR.exec(String(cursor).trim()) ?? [];
     ensure(position, "malformed", "not in the form of a cursor; give one that a watch has given, or the position of your last trade");
     ensure(
       !checksum || checksum === checksumOf(text),
@@ -85,10 +89,11 @@ export class Progress {
     );
     this.position = this.#proven = Number(position);
     this.#owner = /[^0]/.test(owner ?? "") ? owner : undefined;
+    this.firstTrusted = summary ? checking("malformed", () => parseSummary(unhex(summary))) : undefined;
   }
 
-  get cursor(): string {
-    const text = `${this.position}.${this.#owner}`;
+  cursor(trusted?: Summary): string {
+    const text = [this.position, this.#owner, ...(trusted ? [hex(trusted.encoded)] : [])].join(".");
     return this.#owner ? `${text}-${checksumOf(text)}` : String(this.position);
   }
 

@@ -1,21 +1,18 @@
 // Verifying, opening and judging the trades that an office pushes (docs/spec/office.md#proofs).
 
 import { auditKeyAt } from "./audit.js";
-import type { Calls } from "./calls.js";
-import { claimedEpoch, type Committee, Committees, readHeader } from "./committees.js";
+import type { Chain } from "./chain.js";
 import type { Deadline } from "./deadline.js";
 import type { Pushed } from "./frames.js";
-import type { Genesis } from "./genesis.js";
 import { parseKey, times } from "./group.js";
-import type { Headers } from "./headers.js";
 import { type Access, type Keys, Role } from "./keys.js";
 import type { Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
 import type { RosterView } from "./rosterview.js";
 import { open, vaultOf, xor } from "./share.js";
 import { judge, type Judged, type Verdict } from "./verdict.js";
-import { type AnyProof, parseAnyProof, readPushedProof, type Receipt } from "./verifier.js";
-import { type Bytes, checking, decode, ensure, equal, H4, type SealedError, u8, unhex } from "./wire.js";
+import { parseAnyProof, readPushedProof, type Receipt } from "./verifier.js";
+import { type Bytes, checking, ensure, H4, type SealedError, u8, unhex } from "./wire.js";
 
 /** What a trade of an inbox is. */
 export type Contents =
@@ -26,38 +23,33 @@ export type Contents =
   | { kind: "written_off" };
 
 /** The parts of proofs that hold until an office sends others. */
-export type Shared = Partial<Record<"committee" | "block" | "batch", Bytes>>;
+export type Shared = Partial<Record<"block" | "batch", Bytes>>;
 
 /** Its methods throw bad_inbox if the office has sent something false. */
 export class PushReader {
-  /** The office's last committee, if the member does not follow that itself. The member's pin never moves by it. */
-  #old?: { data: Bytes; committee: Committee; confirmed: boolean };
-
   /** The first of the keys is the present one. */
   constructor(
-    private readonly genesis: Genesis,
+    readonly chain: Chain,
     private readonly keys: Keys[],
     private readonly proofs: Proofs,
-    private readonly calls: Calls,
     private readonly rosters: RosterView,
-    private readonly headers: Headers,
     private readonly reader: Reader,
   ) {}
 
   /** Opens a record by its proof. */
   async open(record: Pushed, shared: Shared, rest: Deadline): Promise<Contents> {
-    const { committee: proven, block, batch } = shared;
-    ensure(proven && block && batch, "bad_inbox", "the office has sent a trade before the rest of its proof");
+    const { block, batch } = shared;
+    ensure(block && batch, "bad_inbox", "the office has sent a trade before the rest of its proof");
     const { proof, advice, ciphertext } = checking("bad_inbox", () => readPushedProof(block, batch, record.proof));
     const { verifier } = this.proofs;
     const { header, commitment } = proof;
-    const committee = await this.#committee(proof, proven, rest);
+    const committee = this.chain.of(header.epoch);
     const receipt = checking("bad_inbox", () => verifier.receipt(proof, committee));
     ensureSame(receipt, record);
-    await this.#confirm(committee, rest);
 
     const access = this.keys.map((keys) => keys.access(commitment)).find(({ role }) => role !== Role.Auditor);
     if (!access) return this.#unreadable(record, commitment.keyed);
+    this.chain.bore();
     if (access.role === Role.Author && !commitment.keyed) return this.rebuild(record, rest); // the first form has no advice for its author
     const vault = vaultOf(committee.vault[0], auditKeyAt(committee.auditEras, header.epoch));
     const point = xor(advice[access.role], advicePad(access, commitment.R, record.id));
@@ -79,31 +71,6 @@ export class PushReader {
     const receipt = await this.reader.lookup(record.id, this.proofs.verifier.committees.pinnedEpoch, rest());
     ensureSame(receipt, record);
     return saved === "written_off" ? { kind: saved } : this.#unreadable(record, parseAnyProof(receipt.proof).commitment.keyed);
-  }
-
-  /** Returns the committee of a proof's epoch: the member's own if it has followed that, and otherwise the office's. */
-  async #committee({ header: { epoch } }: AnyProof, data: Bytes, rest: Deadline): Promise<Committee> {
-    const { committees } = this.proofs.verifier;
-    ensure(
-      checking("bad_inbox", () => claimedEpoch(data)) === epoch,
-      "bad_inbox",
-      "the office sends a block with another epoch's committee",
-    );
-    const followed = () => (committees.followed(epoch) ? committees.find(epoch) : undefined);
-    if (!followed() && !(this.#old && equal(this.#old.data, data))) {
-      const committee = checking("bad_inbox", () => new Committees(this.genesis).resume(data));
-      if (epoch > committees.pinnedEpoch) await this.headers.prove(rest); // which moves the pin
-      this.#old = { data, committee, confirmed: epoch === 1 }; // the founders have named that one
-    }
-    return followed() ?? this.#old!.committee;
-  }
-
-  /** The office's committee rests on the chain key, whose old shares may have leaked. So the sitting dealers confirm the block that named it. */
-  async #confirm(committee: Committee, rest: Deadline) {
-    const old = this.#old;
-    if (old?.committee !== committee || old.confirmed) return;
-    await this.calls.run("reading", rest(), (service) => this.proofs.confirm(service, decode(committee.namedBy!, readHeader), Infinity));
-    old.confirmed = true;
   }
 
   async #judge(saved: Judged, record: Pushed, rest: Deadline): Promise<Contents> {

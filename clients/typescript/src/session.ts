@@ -11,6 +11,7 @@ import { type Accepted, type Item, itemOf, type Progress } from "./progress.js";
 import type { Proofs } from "./proofs.js";
 import type { PushReader, Shared } from "./pushed.js";
 import type { RosterView } from "./rosterview.js";
+import type { Summary } from "./summary.js";
 import { secure } from "./tls.js";
 import { OFFICE } from "./verdict.js";
 import { type Bytes, checking, ensure, equal } from "./wire.js";
@@ -28,7 +29,7 @@ export interface Watcher {
   proofs: Proofs;
   rosters: RosterView;
   headers: Headers;
-  newReader(): PushReader;
+  newReader(trusted?: Summary): PushReader;
 }
 
 /** What all the sessions of one watch share. */
@@ -98,14 +99,9 @@ export class Session {
     this.through = last;
     const timer = setTimeout(pipe.close, PONG_TIMEOUT_MS);
     const frames = new Frames(await secure(pipe, keys, key, WATCH_PROTOCOL).finally(() => clearTimeout(timer)));
-    const { ledger, committees } = proofs.verifier;
-    frames.open({
-      ledger,
-      after: this.watch.progress.position,
-      epoch: committees.pinnedEpoch,
-      unproved: this.watch.readExpired,
-      through: last,
-    });
+    const { progress, reader, readExpired } = this.watch;
+    const [{ ledger }, after] = [proofs.verifier, progress.position];
+    frames.open({ ledger, after, epoch: reader.chain.open(after), unproved: readExpired, through: last });
     return frames;
   }
 
@@ -152,7 +148,9 @@ export class Session {
         burst.pong = frame;
         return;
       case "step":
-        return; // this client follows handovers through gateways
+        return this.watch.reader.chain.step(frame.data);
+      case "committee":
+        return this.watch.reader.chain.take(frame.data, this.#within(PONG_TIMEOUT_MS));
       default:
         this.#shared[frame.kind] = frame.data;
     }

@@ -59,7 +59,14 @@ export class Watch implements AsyncIterable<News> {
     ensure(Array.isArray(offices) && offices.length > 0, "bad_config", "offices: is missing; give at least one");
     this.#offices = [...offices];
     const [progress, expected] = [new Progress(cursor), new Expected(member.proofs.clock)];
-    this.#following = { progress, accepted: new Accepted(), expected, reader: member.newReader(), readExpired, signal };
+    this.#following = {
+      progress,
+      accepted: new Accepted(),
+      expected,
+      reader: member.newReader(progress.firstTrusted),
+      readExpired,
+      signal,
+    };
   }
 
   /** Has news come as soon as its time can reach a deadline, such as an offer's. An idle ledger may otherwise never get that far. */
@@ -127,7 +134,8 @@ export class Watch implements AsyncIterable<News> {
   }
 
   #news({ address }: Office, { items, gap }: Burst, current: boolean, outage?: SealedError): News {
-    const { cursor, timeMs } = this.#following.progress;
+    const { progress, reader } = this.#following;
+    const [cursor, { timeMs }] = [progress.cursor(reader.chain.trusted), progress];
     const lapsed = ({ deadline }: Pick<Offer, "deadline">) => timeMs >= deadline.getTime();
     return { items: linked(items), gap, cursor, time: new Date(timeMs), current, outage, office: address, lapsed };
   }

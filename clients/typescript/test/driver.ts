@@ -13,7 +13,7 @@ import {
   type News,
   type Watch,
 } from "../src/index.js";
-import { officesOf, openProfile } from "../src/node.js";
+import { officesOf, openProfile, pinned } from "../src/node.js";
 
 const watches = new Map<string, { watch: Watch; news: AsyncGenerator<News, void> }>();
 const members = new Map<string, Member>();
@@ -32,9 +32,18 @@ const termsOf = (t: any) => ({
   extensions: t.extensions && decode(t.extensions),
 });
 
+/** How many calls all members have made to gateways. */
+let calls = 0;
+
+const counted: typeof pinned = (gateway) => {
+  const route = pinned(gateway);
+  return { ...route, fetch: (...request) => (calls++, route.fetch!(...request)) };
+};
+
 async function perform({ profile, patienceMs, noRoster, verb, key, to, body, draft, id, receipt, ...options }: any): Promise<object> {
   const member =
-    members.get(profile) ?? openProfile(profile, { patienceMs, ...(noRoster && { roster: undefined, fetchedRoster: undefined }) });
+    members.get(profile) ??
+    openProfile(profile, { patienceMs, route: counted, ...(noRoster && { roster: undefined, fetchedRoster: undefined }) });
   members.set(profile, member);
   switch (verb) {
     case "prepare":
@@ -71,7 +80,7 @@ async function perform({ profile, patienceMs, noRoster, verb, key, to, body, dra
     case "news":
       const news = (await watches.get(profile)!.news.next()).value!;
       const items = news.items.map((item) => ({ ...item, body: "body" in item ? encode(item.body) : undefined }));
-      return { news: { ...news, items, outage: news.outage?.message } };
+      return { news: { ...news, items, calls, outage: news.outage?.message } };
     case "burst":
       return { receipt: (await Promise.all([...Array(8)].map(() => member.submit(to, decode(body), options))))[0] };
     case "save":

@@ -63,9 +63,9 @@ test("a cursor that a program has damaged is refused", () => {
   for (const cursor of ["", "undefined", "7.", "7.abc", -1, 1.5, NaN, null, {}]) {
     assert.throws(() => new Progress(cursor as never), { code: "malformed" }, String(cursor));
   }
-  const { cursor } = new Progress(" 7.0123456789abcdef\n");
+  const cursor = new Progress(" 7.0123456789abcdef\n").cursor();
   assert.match(cursor, /^7\.0123456789abcdef-[0-9a-f]{8}$/);
-  assert.equal(new Progress(cursor).cursor, cursor);
+  assert.equal(new Progress(cursor).cursor(), cursor);
   assert.throws(() => new Progress(cursor.replace("7", "9")), { code: "malformed" });
 });
 
