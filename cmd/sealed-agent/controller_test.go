@@ -247,7 +247,7 @@ func TestHealthAndMetricsShowAnOutage(t *testing.T) {
 	p.setLimits("max_price = cheap")
 	p.refuses(500, "bad_config", "GET /v1/health", "", "")
 	p.refuses(500, "bad_config", "POST /v1/offers", client.NewKey(), terms("m1", ""))
-	p.setLimits("")
+	p.setLimits("# the defaults")
 	p.call(200, "POST /v1/offers", client.NewKey(), terms("m1", ""))
 	p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(9994, "m1", ""))
 	if value("healthy") != 1 || value("commitments") != 1 {

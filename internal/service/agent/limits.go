@@ -40,6 +40,9 @@ func loadLimits(profile string) (Limits, error) {
 		return l, nil
 	}
 	content, err := text.ReadBytes(path, text.MaxSettings)
+	if err == nil && len(content) == 0 { // the owner's own limits may be far below the defaults
+		return l, client.ErrBadConfig.Errorf("%s is empty, as after a copy that has failed; write the limits again, or remove the file to get the defaults", path)
+	}
 	if err == nil {
 		err = config.DecodeTOML(content, &l)
 	}

@@ -62,7 +62,7 @@ func TestABadFileOfLimitsIsRefusedByName(t *testing.T) {
 	if got, err := load("\ufeffmax_price = 60_000_000\r\n"); got != want || err != nil {
 		t.Errorf("one setting gives %+v, %v", got, err)
 	}
-	for _, bad := range []string{"max_prize = 1", "max_price = 0", "max_price = -1", "max_price = 0.5", `max_price = "1"`, "max_days_ahead = 9999999999"} {
+	for _, bad := range []string{"", "max_prize = 1", "max_price = 0", "max_price = -1", "max_price = 0.5", `max_price = "1"`, "max_days_ahead = 9999999999"} {
 		if _, err := load(bad); !errors.Is(err, client.ErrBadConfig) || !strings.Contains(err.Error(), LimitsFile) {
 			t.Errorf("%s gives %v", bad, err)
 		}
