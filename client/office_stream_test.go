@@ -287,6 +287,35 @@ func TestAWatcherIsSentATradeThatReturnsBehindItsCursorByAnyOffice(t *testing.T)
 	early.watch(readtest.Stranger, officeapi.Watch{After: 2}).caughtUp()
 }
 
+func TestAWatchGoesPastATradeThatHasNoProofAndGetsTheProofOnceItReturns(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	o := g.streamingOffice(sqlite(t))
+	o.fill(endingNow{g.member(settlementSeed)})
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+	o.start()
+	o.watch(readtest.Counterparty, officeapi.Watch{}).expect("1 returned unproved")
+	o.stop()
+
+	g.setBoth(vice{})
+	o.start()
+	for ctx := within(t, ample); ; time.Sleep(50 * time.Millisecond) {
+		bob := o.watch(readtest.Counterparty, officeapi.Watch{})
+		var record *officeapi.Record
+		for record == nil {
+			record, _ = bob.frame().(*officeapi.Record)
+		}
+		bob.conn.NetConn().Close()
+		if got := bob.describe(record); got == "1" {
+			return
+		} else if ctx.Err() != nil {
+			t.Fatalf("the watch still gives %s", got)
+		}
+	}
+}
+
 func TestAClosedPeriodIsRepeatedWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 890, `the closed period is not repeated`, func(t *testing.T) {

@@ -34,7 +34,7 @@ import (
 //go:embed schema.sql
 var schema string
 
-const schemaVersion = 3
+const schemaVersion = 4
 
 // A dialect is all that differs between the two databases.
 type dialect struct {
@@ -107,7 +107,7 @@ type Books struct {
 	returns   returns
 	writing   sync.Mutex
 	wary      map[string]int            // by table, the commits that are left of a warySpell; guarded by writing
-	fault     atomic.Pointer[error]     // the first that was ErrUnsound
+	fault     atomic.Pointer[error]     // the first that was ErrUnsound or errUnknownCommit
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe
 	unchecked atomic.Uint64             // the head's, as of the last commit
 
@@ -115,7 +115,8 @@ type Books struct {
 	endings      knownEndings
 	expiries     knownExpiries
 	members      recentMembers
-	rereads      bool // the migration has left trades to be read from the ledger again
+	doubts       openDoubts
+	totalsGone   chan struct{} // has a token once the totals have been dropped
 
 	// beforeCommit is given trades, and a roster that covers them, before the tables have them. It is set before they are followed.
 	beforeCommit func([]*client.Trade, *client.Roster)
@@ -131,6 +132,7 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
 	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1)}
+	b.totalsGone = make(chan struct{}, 1)
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
@@ -181,10 +183,19 @@ func (b *Books) resume(ctx context.Context) error {
 			return err
 		}
 		if v.head.version == 2 {
-			if b.rereads, err = v.migrateFrom2(); err != nil {
+			if err := v.migrateFrom2(); err != nil {
+				return err
+			}
+		} else if v.head.version == 3 {
+			if err := v.migrateFrom3(); err != nil {
 				return err
 			}
 		}
+		open, err := v.doubts()
+		if err != nil {
+			return err
+		}
+		b.doubts.set(open)
 		b.position = uint64(v.head.position)
 		b.unchecked.Store(uint64(v.head.unchecked))
 		comebacks, err := v.comebacks()

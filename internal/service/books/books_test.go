@@ -174,7 +174,7 @@ func newModel(t *testing.T, m *markettest.Market, trades []*client.Trade) *model
 			o.deals[v.Deal], o.accepted[v.Deal] = v.Terms, saved.Position
 		case v.Kind == deal.KindVoid:
 			told[id+v.To] = true
-			v.Ends = told[id+v.Terms.Seller] && told[id+v.Terms.Buyer]
+			v.Ends = v.Ends || told[id+v.Terms.Seller] && told[id+v.Terms.Buyer]
 		case v.Kind == deal.KindAdjust:
 			a, old := *v.Adjustment, adjusted[v.Deal]
 			id += fmt.Sprint(" ", a.Revision, a.AmountWh)

@@ -164,7 +164,12 @@ func serve[Query, Item, End any](s *server, r *http.Request, request *officeapi.
 	if err := s.books.Await(waiting, request.Through); err != nil {
 		return nil, err
 	}
-	return whileAdmitted(r.Context(), caller, request, answer, each)
+	end, err := whileAdmitted(r.Context(), caller, request, answer, each)
+	if _, doubted := errors.AsType[doubtError](err); doubted {
+		s.books.doubts.await(waiting)
+		return whileAdmitted(r.Context(), caller, request, answer, each)
+	}
+	return end, err
 }
 
 // whileAdmitted answers unless the caller's key has been retired during a wait, and stops if it is retired during the answer.

@@ -251,6 +251,14 @@ func (e *edit) remove(r row) error {
 	return e.exec(`DELETE FROM `+r.table()+` WHERE position = $1`, positionOf(r))
 }
 
+// replace puts a row in the place of one at the same position, in a table that may have a deal more than once.
+func (e *edit) replace(old, next row) error {
+	if err := e.remove(old); err != nil {
+		return err
+	}
+	return e.insert([]row{next})
+}
+
 // count adds a row to the sums of its lists, or with a sign of -1 takes it out.
 func (e *edit) count(r row, sign int64) {
 	var checksum int64

@@ -64,6 +64,9 @@ func (r *bill) open(v *view, p office.Period, through uint64) error {
 		return closing{asOf, lacks.With(spans...).UpTo(asOf)}
 	}
 	r.closed, r.corrected = closingAt(cmp.Or(p.AsOf, through), p.Without), closingAt(through, p.StillWithout)
+	if err := r.books.checkClosings(r.closed, r.corrected); err != nil {
+		return err
+	}
 	text := func(s officeapi.Set) office.Positions { return office.Positions(s.String()) }
 	r.summary = office.Summary{
 		AsOf: r.closed.asOf, Without: text(r.closed.without), Through: through, StillWithout: text(r.corrected.without), Lacks: text(lacks.UpTo(through)),

@@ -65,6 +65,11 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		case b.unchecked.Load() > 0:
 			next := b.Position() + 1
 			return []stall.Wait{{For: "trade", Item: next, Detail: fmt.Sprintf("the office confirms answers once it has read the ledger again, and trade %d may be in an archive that is down", next)}}
+		case len(b.doubts.get()) > 0:
+			if left := b.doubts.get().all(); len(left) > 0 {
+				detail := fmt.Sprintf("the office is reading trade %d again after an upgrade, and it may be in an archive that is down", left[0].First)
+				return []stall.Wait{{For: "trade", Item: left[0].First, Detail: detail}}
+			}
 		}
 		return nil
 	}

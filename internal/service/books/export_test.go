@@ -2,10 +2,13 @@ package books
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
@@ -162,6 +165,62 @@ func (b *Books) MakeVersion2() error {
 		e.head.version = 2
 		return err
 	})
+}
+
+// MakeVersion3 leaves books that have just been migrated from version 2 as 0.4.0 left them. It guessed that no late void was alone,
+// and called each trade written off that may have been an adjustment.
+func (b *Books) MakeVersion3() error {
+	return b.write(context.Background(), func(e *edit) error {
+		for kind, doubted := range b.doubts.get() {
+			if err := e.storeDoubt(kind, doubted, nil); err != nil {
+				return err
+			}
+		}
+		var t trade
+		var c change
+		var old, wrong []row
+		_, err := e.rows(&t, `kind = 'other' AND author = $1`, []any{deal.Office}, func() {
+			old, wrong = append(old, new(t)), append(wrong, &trade{position: t.position, id: t.id, timeMs: t.timeMs, kind: "written_off"})
+		})
+		if err != nil {
+			return err
+		}
+		const late = `kind = 'void' AND alone = 1 AND EXISTS (SELECT 1 FROM changes first WHERE first.deal = changes.deal AND first.position < changes.position
+			AND (first.kind = 'cancel' OR first.kind = 'void' AND (first.alone = 1 OR first.sent_to <> changes.sent_to)))`
+		_, err = e.rows(&c, late, nil, func() {
+			old = append(old, new(c))
+			c.alone = 0
+			wrong = append(wrong, new(c))
+		})
+		for i := 0; err == nil && i < len(old); i++ {
+			err = e.replace(old[i], wrong[i])
+		}
+		e.head.version = 3
+		return errors.Join(err, e.exec(`DROP TABLE doubts`))
+	})
+}
+
+// Relabel3 gives the tables the form of version 3, and changes no row.
+func (b *Books) Relabel3() error {
+	return b.write(context.Background(), func(e *edit) error {
+		e.head.version = 3
+		return e.exec(`DROP TABLE doubts`)
+	})
+}
+
+// AsOffice has the books answer as those of a running office do.
+func (b *Books) AsOffice() *Books {
+	b.doubts.hasLedger = true
+	return b
+}
+
+// Recalled returns what a watch gets out of order when it resumes from a cursor, on a ledger that has written nothing off.
+func (b *Books) Recalled(ctx context.Context, member string, cursor uint64) ([]*watchers.Entry, error) {
+	tip := new(provenTip)
+	ledger := &tips{latest: tip, lostAsOf: tip}
+	past := func(context.Context) (Past, error) { return Past{}, nil }
+	f := &feed{books: b, tips: ledger, keeper: &keeper{tips: ledger}, past: past, paging: semaphore.NewWeighted(1)}
+	return f.Returned(ctx, watchers.Span{Member: member, After: cursor, Through: b.Position()})
 }
 
 func DayOf(at time.Time) (from, to time.Time) {

@@ -229,7 +229,7 @@ func (f *feed) Page(ctx context.Context, span watchers.Span) (watchers.Page, err
 // Returned implements watchers.Source.
 func (f *feed) Returned(ctx context.Context, span watchers.Span) ([]*watchers.Entry, error) {
 	writtenOff, err := f.tips.writtenOff(ctx)
-	if err != nil || len(writtenOff) == 0 { // the ledger never takes a write-off back, so no trade has returned either
+	if err != nil || len(writtenOff) == 0 && f.books.returns.posted.Load() == 0 { // a trade also returns if a migration has read it again
 		return nil, err
 	}
 	past, err := f.past(ctx)

@@ -2,7 +2,6 @@ package books
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -30,14 +29,14 @@ func (b *Books) probe(ctx context.Context) error {
 // answering reports whether the database has lately passed a probe.
 func (b *Books) answering() bool { return time.Since(*b.probed.Load()) < probeLife }
 
-// Watch probes the database until the context ends, the database has failed, or some call has found the tables unsound.
+// Watch probes the database until the context ends, the database has failed, or the books have found that they can answer no more.
 func (b *Books) Watch(ctx context.Context, log *slog.Logger) error {
 	for failed := 0; ; {
 		next := time.Now().Add(probeTimeout)
 		switch err := b.probe(ctx); {
 		case err == nil:
 			failed, next = 0, time.Now().Add(officeapi.Heartbeat)
-		case errors.Is(err, ErrUnsound) || failed+1 == maxFailedProbes || ctx.Err() != nil:
+		case b.fault.Load() != nil || failed+1 == maxFailedProbes || ctx.Err() != nil:
 			return err
 		default:
 			failed++

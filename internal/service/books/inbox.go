@@ -10,6 +10,9 @@ import (
 
 // Inbox returns the first page of a member's trades that a query selects, among those up to a position.
 func (b *Books) Inbox(ctx context.Context, member string, q office.Query, through uint64) (page []office.Entry, _ error) {
+	if err := b.checkLists(through); err != nil {
+		return nil, err
+	}
 	err := b.read(ctx, func(v *view) error {
 		positions, err := v.selected(member, q, through)
 		if err != nil {

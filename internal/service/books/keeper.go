@@ -29,6 +29,8 @@ const (
 	// unsyncedSegments is how many of the last files are checked at a start. They hold 50 s of 20,000 trades a second,
 	// and a kernel writes within 35 s. Whatever else a crash has cost is found by the first watcher that needs it.
 	unsyncedSegments = 16
+	// unprovableRest is how many times as long as it took the office rests after asking for unprovable trades, however many watchers miss them.
+	unprovableRest = 10
 	// maxPut bounds the trades that a mending holds before it writes them.
 	maxPut = 512
 )
@@ -49,6 +51,9 @@ type keeper struct {
 	log       *slog.Logger
 	crowdedMs atomic.Int64 // earlier proofs have expired early, for want of room
 	woken     chan struct{}
+
+	// retryFrom is when the ledger may be asked again for the proofs of a file that it could not give. Only run uses it.
+	retryFrom map[proofs.Segment]time.Time
 
 	mu      sync.Mutex
 	doubted map[proofs.Segment]time.Time // the files that may lack a proof, and when a watcher last found so
@@ -217,10 +222,24 @@ func (k *keeper) takeDoubted() (_ proofs.Segment, found bool) {
 // mend reads from the ledger all that lies between the first and the last proof that a file lacks.
 // If that fails, the next watcher that needs one of them has the file doubted again.
 func (k *keeper) mend(ctx context.Context, segment proofs.Segment) error {
-	missing, err := k.missing(ctx, segment)
-	if err != nil || len(missing) == 0 {
+	missing, unprovable, err := k.missing(ctx, segment)
+	if err != nil {
 		return err
 	}
+	if len(missing) > 0 {
+		return k.fetch(ctx, missing, true)
+	}
+	began := time.Now()
+	if len(unprovable) == 0 || began.Before(k.retryFrom[segment]) {
+		return nil
+	}
+	err = k.fetch(ctx, unprovable, false) // they were written off, and may have returned
+	k.retryFrom[segment] = time.Now().Add(max(retryGap, unprovableRest*time.Since(began)))
+	return err
+}
+
+// fetch stores the proofs at some positions, which are in order. If marking, it records those that the ledger cannot give as unprovable.
+func (k *keeper) fetch(ctx context.Context, missing []uint64, marking bool) error {
 	first, last := missing[0], missing[len(missing)-1]
 	k.log.Info("reading proofs from the ledger", "from", first, "to", last, "missing", len(missing))
 	ctx, cancel := context.WithCancel(ctx)
@@ -233,7 +252,7 @@ func (k *keeper) mend(ctx context.Context, segment proofs.Segment) error {
 			return errors.Join(err, k.files.Put(items))
 		}
 		watchdog.Reset(mendSilence)
-		if _, lacked := slices.BinarySearch(missing, t.Position); lacked {
+		if _, lacked := slices.BinarySearch(missing, t.Position); lacked && (marking || t.Proof != nil) {
 			items = append(items, proofs.Item{Position: t.Position, ID: t.ID, Proof: t.Proof})
 		}
 		if len(items) == maxPut {
@@ -246,8 +265,8 @@ func (k *keeper) mend(ctx context.Context, segment proofs.Segment) error {
 	return k.files.Put(items)
 }
 
-// missing returns, in order, the positions of a segment whose proofs should be in its file and are not.
-func (k *keeper) missing(ctx context.Context, segment proofs.Segment) (positions []uint64, _ error) {
+// missing returns, in order, the positions of a segment whose proofs should be in its file and are not, and those that it has as unprovable.
+func (k *keeper) missing(ctx context.Context, segment proofs.Segment) (positions, unprovable []uint64, _ error) {
 	files := proofs.Reader{Dir: k.dir}
 	defer files.Close()
 	from, last := k.fromMs(), min(segment.Last(), k.books.Position())
@@ -258,19 +277,22 @@ func (k *keeper) missing(ctx context.Context, segment proofs.Segment) (positions
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, t := range trades {
 			if !t.named() || uint64(t.timeMs) < from {
 				continue
 			}
 			_, err := files.Read(uint64(t.position), client.ID(t.id))
-			if errors.Is(err, proofs.ErrMissing) {
+			switch {
+			case errors.Is(err, proofs.ErrMissing):
 				positions = append(positions, uint64(t.position))
-			} else if err != nil && !errors.Is(err, proofs.ErrUnprovable) {
-				return nil, err
+			case errors.Is(err, proofs.ErrUnprovable):
+				unprovable = append(unprovable, uint64(t.position))
+			case err != nil:
+				return nil, nil, err
 			}
 		}
 	}
-	return positions, nil
+	return positions, unprovable, nil
 }

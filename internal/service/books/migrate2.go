@@ -1,6 +1,7 @@
 package books
 
-// The tables of version 2 have checksums, so all that version 3 adds is derived from proven rows, in one transaction.
+// The tables of version 2 have checksums, so what later versions add is derived from proven rows, in one transaction.
+// What version 2 did not record is left in doubt until the office has read it from the ledger again: see doubts.go.
 
 import (
 	"fmt"
@@ -23,23 +24,18 @@ const uncheckedChanges = `
 	INSERT INTO changes SELECT v.position, v.deal, 'void', v.sent_to, (SELECT count(*) FROM endings e WHERE e.position = v.position), 0, 0, v.reason, 0, 0, 0
 		FROM voids v WHERE v.position > (SELECT position FROM office)`
 
-// migrateFrom2 reports whether it has left any trade to be read from the ledger again.
-func (v *view) migrateFrom2() (rereads bool, _ error) {
+func (v *view) migrateFrom2() error {
 	if err := v.exec(v.dialect.types.Replace(schema[strings.Index(schema, firstOfVersion3):]) + uncheckedChanges); err != nil {
-		return false, err
+		return err
 	}
 	e := newEdit(v)
-	for _, step := range []func() error{e.deriveChanges, e.deriveExpiries, e.deriveReturns, e.dropMemberIndexes} {
+	for _, step := range []func() error{e.deriveChanges, e.deriveExpiries, e.deriveReturns, e.dropMemberIndexes, e.doubtOthers, e.doubtVoids} {
 		if err := step(); err != nil {
-			return false, err
+			return err
 		}
 	}
-	rereads, err := e.doubtOthers()
-	if err != nil {
-		return false, err
-	}
 	e.head.version = schemaVersion
-	return rereads, e.storeSums()
+	return e.storeSums()
 }
 
 // checked reads into r every checked row of a table whose rows are in lists by delivery, and proves that none is missing.
@@ -80,7 +76,7 @@ func (e *edit) deriveChanges() error {
 		for _, sent := range ofDeal {
 			c := &change{position: sent.position, deal: sent.deal, kind: string(deal.KindVoid), sentTo: optional(sent.sentTo), reason: sent.reason, delivery: sent.delivery}
 			completes := slices.ContainsFunc(ofDeal, func(first void) bool { return first.position < sent.position && first.sentTo != sent.sentTo })
-			if endings[id].position == sent.position && !completes { // version 2 did not record whether a later void would have ended the deal alone
+			if endings[id].position == sent.position && !completes { // doubtVoids deals with those that came later
 				c.alone = 1
 			}
 			changes = append(changes, c)
@@ -150,17 +146,56 @@ func (e *edit) dropMemberIndexes() error {
 	return e.exec(`DELETE FROM sums WHERE list = 'member'; DROP INDEX IF EXISTS trades_by_author; DROP INDEX IF EXISTS trades_by_counterparty`)
 }
 
-// doubtOthers has the books lack each trade that may be an adjustment, since earlier builds stored those as of the kind other.
-// No statement passes for whole until RetryLost has read them again.
-func (e *edit) doubtOthers() (found bool, _ error) {
+// doubtOthers doubts each trade that may be an adjustment, since version 2 stored those as of the kind other.
+func (e *edit) doubtOthers() error {
 	var t trade
-	var doubted []trade
-	_, err := e.rows(&t, `position <= $1 AND kind = $2 AND author = $3`, []any{e.head.position, string(energy.KindOther), deal.Office}, func() { doubted = append(doubted, t) })
-	for i := 0; err == nil && i < len(doubted); i++ {
-		t := &doubted[i]
-		if err = e.exec(`DELETE FROM trades WHERE position = $1`, t.position); err == nil {
-			err = e.insert([]row{&trade{position: t.position, id: t.id, timeMs: t.timeMs, kind: string(energy.KindWrittenOff)}})
+	var doubted []int64
+	const ofOffice = `position <= $1 AND kind = $2 AND author = $3`
+	_, err := e.rows(&t, ofOffice, []any{e.head.position, string(energy.KindOther), deal.Office}, func() { doubted = append(doubted, t.position) })
+	if err != nil {
+		return err
+	}
+	return e.storeDoubt(energy.KindOther, nil, setOf(doubted))
+}
+
+// doubtVoids doubts each void whose deal had ended by then. Version 2 did not record whether it would also have ended the deal
+// alone, which matters in a closing that leaves out the earlier trade. One that was sent to neither party can only have been alone.
+func (e *edit) doubtVoids() error {
+	var c change
+	var late []change
+	const afterEnding = `position <= $1 AND kind = 'void' AND alone = 0
+		AND EXISTS (SELECT 1 FROM endings WHERE endings.deal = changes.deal AND endings.position <= changes.position)`
+	if _, err := e.rows(&c, afterEnding, []any{e.head.position}, func() { late = append(late, c) }); err != nil {
+		return err
+	}
+	var doubted []int64
+	for _, sent := range late {
+		parties, err := e.partiesTo(sent.deal)
+		if err != nil {
+			return err
+		}
+		if parties == nil || slices.Contains(parties, string(sent.sentTo)) {
+			doubted = append(doubted, sent.position)
+		} else if err := e.markAlone(sent); err != nil {
+			return err
 		}
 	}
-	return len(doubted) > 0, err
+	return e.storeDoubt(deal.KindVoid, nil, setOf(doubted))
+}
+
+// partiesTo returns the seller and the buyer of a deal, or nil if no checked row accepts it.
+func (v *view) partiesTo(id []byte) (parties []string, _ error) {
+	var sold sale
+	_, err := v.rows(&sold, `deal = $1 AND position <= $2`, []any{id, v.head.position}, func() { parties = []string{sold.seller, sold.buyer} })
+	return parties, err
+}
+
+// markAlone records that a void takes effect with no trade to the other party.
+func (e *edit) markAlone(sent change) error {
+	if err := e.dropTotals(); err != nil {
+		return err
+	}
+	alone := sent
+	alone.alone = 1
+	return e.replace(&sent, &alone)
 }

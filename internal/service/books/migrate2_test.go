@@ -1,7 +1,9 @@
 package books_test
 
 import (
+	"context"
 	"errors"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
+	"tidewater.example/sealed/office"
 )
 
 // toVersion2 closes some books as an office of version 2 would have left them. internal/lab/stored opens a real one's.
@@ -31,6 +34,10 @@ func TestTheTablesOfVersion2AreMigratedWithNoLedger(t *testing.T) {
 		toVersion2(t, b, "")
 
 		migrated := open(t, old, m)
+		if !slices.Equal(answers(t, migrated, 300), answers(t, open(t, fresh, m), 300)) {
+			t.Error("the answers differ until the ledger has been read")
+		}
+		must(t, migrated.Reread(t.Context(), source{m.Roster, trades}, m.Roster, nil)) // which ends the doubts
 		markettest.SameTables(t, fresh, old)
 		if got, err := migrated.Gap(t.Context(), "bob", 300, books.Past{}); err != nil || len(want.Returned) == 0 || !slices.Equal(got.Returned, want.Returned) {
 			t.Errorf("the trades that had returned were %v, and are %v: %v", want, got, err)
@@ -62,10 +69,45 @@ func TestAnAdjustmentThatAnEarlierBuildPassedOverIsReadAgain(t *testing.T) {
 		toVersion2(t, open(t, old, m, asItSawThem...), "")
 
 		migrated := open(t, old, m)
-		if _, summary := statement(t, migrated, june); summary.Lacks != "2-3" {
-			t.Errorf("before they are read again, a statement ends with %+v", summary)
+		if migrated.Reread(t.Context(), archivesDown{}, m.Roster, nil) == nil {
+			t.Error("the trades were read with the archives down")
 		}
-		must(t, migrated.RetryLost(t.Context(), source{m.Roster, trades}))
+		if summary, err := migrated.Statement(t.Context(), june, 3, nil); !errors.Is(err, client.ErrUnconfirmed) {
+			t.Errorf("before they are read again, a statement ends with %+v and %v", summary, err)
+		}
+		if page, err := migrated.Inbox(t.Context(), "bob", office.Query{}, 3); len(page) != 2 || err != nil {
+			t.Errorf("before they are read again, the inbox has %v: %v", page, err)
+		}
+		must(t, migrated.Reread(t.Context(), source{m.Roster, trades}, m.Roster, nil))
 		markettest.SameTables(t, fresh, old)
 	})
+}
+
+// archivesDown is a ledger that gives no old trade.
+type archivesDown struct{ source }
+
+func (archivesDown) SettleRange(context.Context, client.Range) iter.Seq2[*client.Trade, error] {
+	return func(yield func(*client.Trade, error) bool) { yield(nil, client.ErrUnavailable) }
+}
+
+func TestAWatchGetsTheTradesThatVersion3HadTakenOutOfItsInbox(t *testing.T) {
+	t.Parallel()
+	m, file := markettest.New(t, names...), markettest.Databases["SQLite"](t)
+	trades := markettest.Number(1, m.Trade(deal.Office, "bob", []byte("a notice")), m.Trade("ann", "cho", []byte("one")), m.Trade("ann", "cho", []byte("two")))
+	b := open(t, file, m, writeOff(trades[:2], func(position uint64) bool { return position == 1 })...)
+	must(t, b.RetryLost(t.Context(), source{m.Roster, trades}))
+	must(t, b.Follow(t.Context(), source{m.Roster, trades}))
+	must(t, errors.Join(b.Relabel3(), b.Close()))
+	if entries, err := open(t, file, m).Recalled(t.Context(), "bob", 3); err != nil || len(entries) != 1 || entries[0].Position != 1 {
+		t.Errorf("a watch that resumes gets %v: %v", entries, err)
+	}
+}
+
+func TestTheVoidsOfMembersWhoNeverLeftNeedNoArchiveAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	m, file, terms := markettest.New(t, names...), markettest.Databases["SQLite"](t), markettest.Terms("ann", "bob", 1)
+	b := open(t, file, m, markettest.Number(1, m.Deal(terms), m.Void(terms, "ann"), m.Void(terms, "bob"))...)
+	must(t, errors.Join(b.Relabel3(), b.Close()))
+	m.Remove("bob") // the last void went to this party, so only the other matters
+	must(t, open(t, file, m).Reread(t.Context(), archivesDown{}, m.Roster, nil))
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const dropVersion3 = `DROP VIEW party_deals; DROP VIEW party_trades; DROP VIEW stretches;
-	DROP TABLE changes; DROP TABLE parties; DROP TABLE returns; DROP TABLE totalled; DROP TABLE days; DROP TABLE totals;`
+	DROP TABLE changes; DROP TABLE parties; DROP TABLE returns; DROP TABLE totalled; DROP TABLE days; DROP TABLE totals; DROP TABLE doubts;`
 
 // version1 returns a database that has some trades in the tables of version 1, and then takes a statement.
 func version1(t *testing.T, database string, m *markettest.Market, trades []*client.Trade, statement string) string {

@@ -71,7 +71,7 @@ func (b *Books) commitAhead(ctx context.Context, batch []*posting) error {
 			p.sale.delivery, p.change.delivery = delivery{}, delivery{} // as in version 1, so that they are in no list that the migration reads
 		}
 	}
-	return b.write(ctx, func(e *edit) error {
+	return b.write(context.WithoutCancel(ctx), func(e *edit) error { // a caller that hangs up must not leave a commit in doubt
 		if e.head.unchecked == 0 {
 			return errMigrated
 		}

@@ -24,7 +24,7 @@ const (
 	retryWait = 3 * time.Second
 )
 
-// returns counts the postings of trades that have returned. They change old rows, so an answer
+// returns counts the rewrites, such as the postings of trades that have returned. They change old rows, so an answer
 // that reads in many views holds only if none was under way between its first view and its last.
 type returns struct {
 	begun, ended atomic.Uint64
@@ -106,10 +106,26 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 	if err != nil {
 		return err
 	}
-	b.beforeCommit([]*client.Trade{t}, roster)
+	return b.repost(ctx, t, &verdict, roster)
+}
+
+// rewrite runs an edit that changes what the tables say of earlier trades. The totals are then made anew, and never mended.
+func (b *Books) rewrite(ctx context.Context, do func(*edit) error) error {
 	b.returns.begun.Add(1)
+	defer signal(b.totalsGone)
 	defer b.returns.ended.Add(1)
 	return b.write(ctx, func(e *edit) error {
+		if err := e.dropTotals(); err != nil {
+			return err
+		}
+		return do(e)
+	})
+}
+
+// repost adds the rows of a trade that the books have passed, and of which they have only the row of trades.
+func (b *Books) repost(ctx context.Context, t *client.Trade, verdict *deal.Verdict, roster *client.Roster) error {
+	b.beforeCommit([]*client.Trade{t}, roster)
+	return b.rewrite(ctx, func(e *edit) error {
 		stored, err := e.tradesAt(int64(t.Position))
 		if err != nil {
 			return err
@@ -117,15 +133,18 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 		if !bytes.Equal(stored[0].id, t.ID[:]) {
 			return e.damaged("trade %d is not the ledger's", t.Position)
 		}
+		if stored[0].kind == string(verdict.Kind) { // RetryLost and Reread have both read it
+			return nil
+		}
 		if err := e.remove(&stored[0]); err != nil {
 			return err
 		}
-		p, back := newPosting(t, &verdict), &comeback{position: int64(t.Position), postedAt: e.head.position, number: b.returns.last.Add(1)}
+		p, back := newPosting(t, verdict), &comeback{position: int64(t.Position), postedAt: e.head.position, number: b.returns.last.Add(1)}
 		e.committed = func() {
 			b.members.add(&p.trade)
 			b.returns.posted.Store(back.number)
 		}
-		if err := e.insert([]row{back}); err != nil {
+		if err := e.noteComeback(back); err != nil {
 			return err
 		}
 		if err := e.listReturned(&p.trade); err != nil {
@@ -135,17 +154,25 @@ func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade
 	})
 }
 
+// noteComeback replaces any earlier one of the same trade, which an office of version 2 may have posted as of the kind other.
+func (e *edit) noteComeback(back *comeback) error {
+	earlier, err := rowsAt(e.view, comeback{}, []int64{back.position})
+	if err != nil {
+		return err
+	}
+	if old, found := earlier[back.position]; found {
+		return e.replace(&old, back)
+	}
+	return e.insert([]row{back})
+}
+
 // retryLost runs RetryLost from time to time, and when a statement calls for it, until the context ends.
 func (s *server) retryLost(ctx context.Context) error {
-	wait := retryEvery
-	if s.books.rereads {
-		wait = 0
-	}
-	for ; ; wait = retryEvery {
+	for {
 		done := make(chan struct{})
 		select {
 		case s.retries <- done:
-		case <-time.After(wait):
+		case <-time.After(retryEvery):
 		case <-ctx.Done():
 		}
 		err := s.books.RetryLost(ctx, s.member)

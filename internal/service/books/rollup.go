@@ -32,7 +32,7 @@ const (
 
 // keepUp stores the members' lists and rolls up the totals, until the context ends.
 func (b *Books) keepUp(ctx context.Context, log *slog.Logger) error {
-	for next := uint64(rollEvery); b.Await(ctx, next) == nil && ctx.Err() == nil; {
+	for next := uint64(rollEvery); b.awaitRollUp(ctx, next) == nil; {
 		var reached uint64
 		err := b.storeStretches(ctx)
 		if err == nil {
@@ -42,10 +42,28 @@ func (b *Books) keepUp(ctx context.Context, log *slog.Logger) error {
 			next = reached + rollEvery
 			continue
 		}
+		next = rollEvery
 		if ctx.Err() == nil && !errors.Is(err, errUnsteady) && !errors.Is(err, errStretchChanged) { // Books.Watch ends the office if the database has failed
 			log.Warn("failed to bring the totals and the members' lists up to date, and will try again", "error", err)
 		}
 		retry.Sleep(ctx, rollPause)
+	}
+	return ctx.Err()
+}
+
+// awaitRollUp returns once the books have reached a position, or have dropped their totals and are large enough to have any.
+func (b *Books) awaitRollUp(ctx context.Context, next uint64) error {
+	for b.Await(ctx, 0) == nil && ctx.Err() == nil {
+		position, advanced := b.watch()
+		if position >= next {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-b.totalsGone:
+			next = rollEvery
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err()
 }
@@ -68,6 +86,7 @@ type rolledDay struct {
 func (b *Books) rollUp(ctx context.Context, target uint64) (reached uint64, _ error) {
 	r := &rollUp{zone: b.Zone, days: make(map[int64]*rolledDay), moved: make(sheet)}
 	var rows []row
+	rewrites := b.returns.ended.Load()
 	err := b.returns.steady(func() error {
 		if err := b.read(ctx, func(v *view) error { return r.begin(v, target) }); err != nil {
 			return err
@@ -84,7 +103,12 @@ func (b *Books) rollUp(ctx context.Context, target uint64) (reached uint64, _ er
 	if err != nil {
 		return 0, err
 	}
-	return r.to.asOf, b.write(ctx, func(e *edit) error { return r.store(e.view, rows) })
+	return r.to.asOf, b.write(ctx, func(e *edit) error {
+		if b.returns.begun.Load() != rewrites { // while it waited for its turn
+			return errUnsteady
+		}
+		return r.store(e.view, rows)
+	})
 }
 
 // begin starts from nothing if the days were cut in another zone, or by other rules of this one.

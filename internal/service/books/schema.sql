@@ -170,3 +170,9 @@ SELECT p.member, CASE WHEN p.member = d.seller THEN 'sold' ELSE 'bought' END AS 
     ), d.amount_wh) AS amount_wh,
     (SELECT e.position FROM endings e WHERE e.deal = d.deal) AS ended_by
 FROM party_trades p CROSS JOIN deals d WHERE d.position = p.position;
+
+CREATE TABLE doubts (
+    kind      {text} PRIMARY KEY,
+    positions {text} NOT NULL,
+    checksum  {int}  NOT NULL
+);

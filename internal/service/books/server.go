@@ -40,6 +40,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 		tasks.Go(func() error { return err })
 		return tasks.Wait()
 	}
+	b.doubts.hasLedger = true
 	s := newServer(ctx, m.WithTimeout(readTimeout), b, log)
 	s.metrics = newMetrics(w, s.tips)
 	mux := http.NewServeMux()
@@ -66,6 +67,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	context.AfterFunc(ctx, func() { web.Close() })
 	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
+	tasks.Go(func() error { return s.settleDoubts(ctx) })
 	tasks.Go(func() error { return b.keepUp(ctx, log) })
 	tasks.Go(func() error { return b.checkpoint(ctx, log) })
 	tasks.Go(func() error { return s.countLacking(ctx) })

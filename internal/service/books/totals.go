@@ -4,7 +4,8 @@ package books
 // that closing to its own as corrections do. So it reads no deal of a day that is totalled, and its cost follows the members.
 //
 // They are proven as a tree is. The one row of totalled has the sum of the checksums of days, and each day has that of its totals.
-// They can be made again from the other tables, and are if totalled is empty. See journal/totals-by-day.md.
+// They can be made again from the other tables, and are if totalled is empty, as it is after every change to an earlier trade.
+// See journal/totals-by-day.md.
 
 import (
 	"cmp"
@@ -124,6 +125,9 @@ func (v *view) index() (*index, error) {
 	return known, err
 }
 
+// dropTotals leaves the rows of days and totals, which nothing reads now, to the next roll-up.
+func (v *view) dropTotals() error { return v.exec(`DELETE FROM totalled`) }
+
 // storedSet reads text that has matched its checksum.
 func storedSet(text string) officeapi.Set {
 	set, _ := officeapi.ParseSet(text)
@@ -132,16 +136,13 @@ func storedSet(text string) officeapi.Set {
 
 // clearOf returns the runs that have no sale that is about a period, and those that have no such change.
 func (x *index) clearOf(period span) (ofSales, ofChanges officeapi.Set) {
-	var unknown, sales, changes []client.Span
-	for _, lacked := range x.without {
-		unknown = append(unknown, client.Span{First: runOf(int64(lacked.First)), Last: runOf(int64(lacked.Last))})
-	}
+	var sales, changes []client.Span
 	for _, d := range x.days {
 		if d.overlaps(period) {
 			sales, changes = append(sales, storedSet(d.saleRuns)...), append(changes, storedSet(d.changeRuns)...)
 		}
 	}
-	known := officeapi.Through(runOf(int64(x.asOf)+1) - 1).Minus(officeapi.Set{}.With(unknown...))
+	known := officeapi.Through(runOf(int64(x.asOf)+1) - 1)
 	return known.Minus(officeapi.Set{}.With(sales...)), known.Minus(officeapi.Set{}.With(changes...))
 }
 

@@ -17,6 +17,10 @@ import (
 // ErrUnsound is in every error which shows that the tables are not what the office wrote. After one, the books answer nothing more.
 var ErrUnsound = errors.New("the tables are not what this office wrote")
 
+// errUnknownCommit says that the tables may or may not have an edit, and so may differ from what the office holds in memory.
+// After one, the books answer nothing more.
+var errUnknownCommit = errors.New("a commit may or may not have taken effect; start the office again, and it goes on from what the tables have")
+
 // maxSilence is how long the database may take over one statement, or over the next rows of one.
 const maxSilence = time.Minute
 
@@ -50,7 +54,7 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 		err = v.damaged("%v", err)
 	}
 	switch {
-	case errors.Is(err, ErrUnsound):
+	case errors.Is(err, ErrUnsound), errors.Is(err, errUnknownCommit):
 		b.fault.CompareAndSwap(nil, &err)
 	case err != nil && watched.Err() != nil && ctx.Err() == nil:
 		return fmt.Errorf("database: it has not answered for %v", silence)
@@ -91,7 +95,14 @@ func (v *view) run(db *sql.DB, writes bool, do func(*view) error) (err error) {
 	if err := do(v); err != nil {
 		return err
 	}
-	return v.tx.Commit()
+	if err := v.ctx.Err(); err != nil {
+		return err
+	}
+	err = v.tx.Commit()
+	if err != nil && writes {
+		return fmt.Errorf("database: %w: %w", err, errUnknownCommit)
+	}
+	return err
 }
 
 // read gives do a view that is proven to hold all that the office has committed. do must not wait for a caller.

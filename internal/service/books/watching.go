@@ -29,7 +29,7 @@ type Watching struct {
 func (s *server) startWatching(ctx context.Context, tasks *errgroup.Group, m *client.Member, listener net.Listener, w Watching, files *proofs.Writer) net.Listener {
 	k := &keeper{
 		books: s.books, files: files, disk: disk.OS, dir: w.Proofs, keep: w.Keep, tips: s.tips, source: m, log: s.log,
-		woken: make(chan struct{}, 1), doubted: make(map[proofs.Segment]time.Time),
+		woken: make(chan struct{}, 1), doubted: make(map[proofs.Segment]time.Time), retryFrom: make(map[proofs.Segment]time.Time),
 	}
 	f := &feed{
 		member: s.member, books: s.books, tips: s.tips, keeper: k, past: s.past, log: s.log,

@@ -129,7 +129,7 @@ func (b *burst) records(entries []*Entry, returned bool) {
 			b.add(&officeapi.Amended{Record: b.record(e.Amends, true)})
 		} else {
 			r := b.record(e, b.unproved || returned)
-			r.Returned = returned
+			r.Returned = r.Returned || returned
 			b.add(&r)
 		}
 		b.flushIfFull()
@@ -140,10 +140,15 @@ func (b *burst) records(entries []*Entry, returned bool) {
 func (b *burst) record(e *Entry, proofIsOptional bool) officeapi.Record {
 	r := officeapi.Record{Position: e.Position, ID: e.ID, TimeMs: e.TimeMs, Repeats: e.Repeats, EndedBy: e.EndedBy}
 	p, err := b.proofOf(e)
-	if err == nil {
+	switch {
+	case err == nil:
 		b.addShared(&p)
 		r.Proof = p.Trade
-	} else if !proofIsOptional || !errors.Is(err, code.ExpiredCursor) {
+	case errors.Is(err, proofs.ErrUnprovable):
+		// No office can make this proof, so it must not end the watch. The member is told the position, as of a trade that has returned.
+		r.Returned = !proofIsOptional
+		b.server.source.Missed(e.Position)
+	case !proofIsOptional || !errors.Is(err, code.ExpiredCursor):
 		b.fail(err)
 	}
 	return r
@@ -162,13 +167,13 @@ func (b *burst) addShared(p *push.Proof) {
 	b.height, b.entry = p.Height, p.Entry
 }
 
-// proofOf fails with code.ExpiredCursor if the office will never have the proof again.
+// proofOf fails with code.ExpiredCursor if the office will never have the proof again, and with proofs.ErrUnprovable while the ledger cannot give it.
 func (b *burst) proofOf(e *Entry) (push.Proof, error) {
 	for waited := time.Duration(0); ; waited += mendPause {
 		p, err := b.files.Read(e.Position, e.ID)
 		missing := errors.Is(err, proofs.ErrMissing)
 		switch {
-		case errors.Is(err, proofs.ErrUnprovable), missing && e.TimeMs < b.view.ProofsFromMs:
+		case missing && e.TimeMs < b.view.ProofsFromMs:
 			return p, code.ExpiredCursor.Errorf("the office no longer keeps the proof of trade %d; read the inbox through the gateways up to there", e.Position)
 		case !missing:
 			return p, err
