@@ -86,7 +86,7 @@ func TestNoCopyIsToldThatASavedOfferExpiredUnsaved(t *testing.T) {
 		if offer == outdated {
 			g.replaceKeys("bob", newBob)
 		}
-		_, o := g.start(g.install(1))
+		_, o := g.start(g.installWith(g.idleOffice()))
 		if again, err := deal.Accept(ctx, o, offer); again == nil || again.ID != first.ID || err == nil {
 			t.Errorf("the repeat of trade %d is not answered as one: %v", first.Position, err)
 		}
@@ -124,7 +124,8 @@ func TestAnOfferThatWasCalledExpiredNeverCounts(t *testing.T) {
 	g.HandoverAgo(0)
 	accepted, err := offer.Body()
 	g.must(err)
-	late := g.outboxAt(t, t.TempDir(), g.good)
+	late, err := g.outboxAt(t, t.TempDir(), g.good).Member().WithOffices(g.idleOffice()).Outbox(t.TempDir())
+	g.must(err)
 	refuse := sync.OnceFunc(func() {
 		if r, err := deal.Accept(ctx, late, offer); r != nil || !errors.Is(err, deal.ErrExpiredOffer) || !client.IsFinal(err) || len(g.listed(late)) > 0 {
 			t.Errorf("the later call gives %v", err)
@@ -157,7 +158,7 @@ func TestNoOfferIsCalledExpiredWhileTheLedgerStandsBeforeItsDeadline(t *testing.
 func TestAnOfferOfANewKeyIsNotRefusedByAnOldRoster(t *testing.T) {
 	t.Parallel()
 	g, ctx := newGrid(t), within(t, ample)
-	_, o := g.start(g.install(1))
+	_, o := g.start(g.installWith(g.idleOffice()))
 	g.answers(o, body, 1, "")
 	outdated, offer := g.offerToAnn(time.Now().Add(2*time.Hour)), g.offerToAnn(time.Now().Add(time.Hour))
 	g.replaceKeys("bob", newBob)
@@ -247,7 +248,7 @@ func TestAFastClockCallsNoOpenOfferExpired(t *testing.T) {
 		return nil
 	}})
 	m := g.connect(t, client.Options{Roster: g.first, Patience: ample}).Member(readtest.Author).Via("bad")
-	outbox, err := m.Outbox(t.TempDir())
+	outbox, err := m.WithOffices(g.idleOffice()).Outbox(t.TempDir())
 	g.must(err)
 	if _, err := deal.Accept(ctx, outbox, g.offerToAnn(time.Now().Add(-time.Second))); err != nil && g.trades() == 0 {
 		t.Errorf("an offer that is open is not sent: %v", err)

@@ -224,8 +224,8 @@ func TestAnAgentAcceptsAnOfferUnderOneKey(t *testing.T) {
 	}
 	release := g.holdTrades()
 	accepts("first", "0", 202)
-	accepts("second", "0", 422)
-	accepts("", "0", 422)
+	accepts("second", "0", 503) // the first may yet fail
+	accepts("", "0", 503)
 	release()
 	for range 2 {
 		accepts("first", "300", 200)

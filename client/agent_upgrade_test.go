@@ -54,10 +54,10 @@ func TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce(t *testing.T) {
 	g.must(os.Truncate(g.queueAsEarlierBuild(profile, "damaged", nil), 50))
 	g.rise()
 
-	for _, dir := range []string{g.backUp(profile), profile} {
+	for i, dir := range []string{g.backUp(profile), profile} {
 		call := g.serveAgent(dir)
 		failed := g.drained(call)
-		if len(failed) != 2 || failed[0].Key != "failed" || failed[1].Error.Code != client.ErrDamaged || g.trades() != 5 {
+		if len(failed) != 2 || failed[0].Key != "failed" || failed[1].Error.Code != client.ErrDamaged || g.trades() != uint64(5+i) {
 			t.Fatalf("the ledger has %d trades, and these failed: %+v", g.trades(), failed)
 		}
 		for _, key := range []string{"saved", "at:saved", "unsaved", "at:unsaved"} {
@@ -65,8 +65,9 @@ func TestAnAgentUpgradesItsMemberAndSavesAnEarlierQueueOnce(t *testing.T) {
 				t.Errorf("a repeat under %q gets %d", key, status)
 			}
 		}
-		if status := call("POST /v1/deals?wait=300", "accept", text, nil); status != 200 || g.trades() != 5 {
-			t.Errorf("the acceptance gets %d, and the repeats have made %d trades", status, g.trades()-5)
+		var receipt agent.Receipt // the one trade more uses the key up
+		if status := call("POST /v1/deals?wait=300", "accept", text, &receipt); status != 200 || receipt.Position > 5 || g.trades() != 6 {
+			t.Errorf("the acceptance gets %d and trade %d, and the repeats have made %d trades", status, receipt.Position, g.trades()-5)
 		}
 		if _, err := os.Stat(filepath.Join(dir, "agent", "queue")); err == nil {
 			t.Error("the earlier queue is left")

@@ -143,14 +143,14 @@ func TestACancellationTakesItsExpiryFromTheBodyToo(t *testing.T) {
 	}
 }
 
-func TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate(t *testing.T) {
+func TestOnlyAGoodOfferSavesAPledge(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
 	call, request := g.serveAgent(g.install(1)), proposal("2030-01-01T00:00:00Z", time.Time{})
 	dated := call("POST /v1/offers", client.NewKey(), request, nil)
 	expiring := call("POST /v1/offers", "expiring", proposal("2030-01-01T00:00:00Z", time.Now().Add(time.Hour)), nil)
 	wrong := call("POST /v1/offers", "k", proposal("2031-01-01T00:00:00Z", time.Time{}), nil)
-	if dated != 200 || expiring != 200 || wrong != 400 || g.trades() != 0 {
+	if dated != 200 || expiring != 200 || wrong != 400 || g.trades() != 2 {
 		t.Fatalf("the offers get %d, %d and %d, and save %d trades", dated, expiring, wrong, g.trades())
 	}
 	var first, again deal.Offer
@@ -160,7 +160,7 @@ func TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate(t *testing.T) {
 	lost := g.install(1)
 	g.replaceKeysOf("ann", lost)
 	status := g.serveAgent(lost)("POST /v1/offers", `"k"`, request, &again)
-	if open := time.Until(first.Expires); status != 200 || again.Deal != first.Deal || g.trades() != 1 || (open-deal.DefaultValidity).Abs() > ample {
+	if open := time.Until(first.Expires); status != 200 || again.Deal != first.Deal || g.trades() != 3 || (open-deal.DefaultValidity).Abs() > ample {
 		t.Errorf("after a lost disk and a new key the repeat gets %d, the ledger has %d trades, and the offer is open for %v", status, g.trades(), open)
 	}
 }

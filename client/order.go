@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/fate"
 )
 
 // An Order is a trade as its caller means it, whichever keys the two parties have.
@@ -28,6 +28,8 @@ type Order struct {
 	// Check, unless it is nil, runs before a trade is sent, and may refuse it, as for a deadline that has
 	// passed. Its error is returned only once the key is proven to have no trade.
 	Check func(ctx context.Context) error
+
+	accepts *fate.Offer // or nil; a trade that accepts this offer is the order, whichever key of its maker signed it
 }
 
 func (o *Order) checkFields() error {
@@ -56,13 +58,10 @@ func (o *Order) steadyBody(from, to Address) ([]byte, error) {
 	return first, err
 }
 
-// finalCodes are those of the errors that a repeat cannot change.
-var finalCodes = []Code{code.Replayed, code.Ended, code.WrittenOff, code.ExpiredOffer, code.ExpiredDraft}
-
 // IsFinal reports whether an error of Place, of an Outbox or of package deal settles its order. Such an error comes with
 // the receipt of the key's trade, unless it is an offer's or a draft's expiry. After any other error nothing is
 // claimed, since an earlier call may have saved the order: mend the request if need be, and repeat it under the same key.
 func IsFinal(err error) bool {
 	_, pending := errors.AsType[*PendingError](err)
-	return !pending && slices.Contains(finalCodes, code.Of(err))
+	return !pending && code.Of(err).Final()
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,24 +19,16 @@ type answer struct {
 	err      error
 }
 
-// refusalCodes blame the order or its parties, so that no wait for the ledger mends them. Such an order is not kept, or
-// it would be saved months later, when a name is admitted or a date comes, and its owner has long traded by other means.
-var refusalCodes = []Code{
-	code.Malformed, code.TooLarge, code.UnknownMember, code.LostKey, code.TooEarly,
-	code.BadOffer, code.ExpiredOffer, code.ForeignOffer,
-}
-
 // errBodyLost is the only damage that is an order's own. Any other is the profile's, and a backup mends it.
 var errBodyLost = code.Damaged.Errorf("the order's record in the outbox fails its checksum, so its trade may be saved or not; repeat it under the same key")
-
-// setupCodes say that this profile can save nothing until somebody mends it, admits its key or upgrades the ledger.
-var setupCodes = []Code{code.BadConfig, code.Damaged, code.NeedsUpgrade, code.OldLedger, code.TooOld, code.UnknownMember}
 
 // IsRefusal reports whether an error with no receipt has taken its order out of an outbox, because waiting would not mend it.
 // A refusal claims nothing about the ledger, so the caller may mend the order and give the same key again.
 func IsRefusal(err error) bool {
 	_, pending := errors.AsType[*PendingError](err)
-	return !pending && slices.Contains(refusalCodes, code.Of(err)) || errors.Is(err, errBodyLost)
+	// A card that is not in force looks no key up, so its order may be saved, and waits for a profile that can tell.
+	ownCard := errors.Is(err, errOwnCardRetired) || errors.Is(err, errOwnCardUnlisted)
+	return !pending && !ownCard && code.Of(err).Refuses() || errors.Is(err, errBodyLost)
 }
 
 // A disposal is what becomes of an entry after an attempt.
@@ -69,7 +60,7 @@ func disposalOf(f facts) disposal {
 		return markFailed
 	case f.receipt:
 		return eraseAnswered
-	case IsRefusal(f.err), f.broughtNow && slices.Contains(setupCodes, code.Of(f.err)):
+	case IsRefusal(f.err), f.broughtNow && code.Of(f.err).NeedsSetup():
 		return eraseRefused
 	}
 	return keepWaiting
@@ -167,7 +158,18 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 	if a.receipt == nil {
 		a.err = m.unlessOwnKey(before, a.err)
 	}
+	if a.repeated && a.err == nil && e.Watched && o.hasLost(ctx, e) {
+		return nil, false, ErrNotQueued // the trade may have been made from this very entry, and so be no repeat
+	}
 	return o.conclude(ctx, e, disposalOf(facts{receipt: a.receipt != nil, err: a.err, watched: e.Watched, withdrawal: e.Withdrawal}), a)
+}
+
+// hasLost reports whether another process has finished an entry.
+func (o *Outbox) hasLost(ctx context.Context, e *entry) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxEraseWait)
+	defer cancel()
+	_, found, err := o.Find(ctx, e.key)
+	return !found && err == nil
 }
 
 // withdraw ends the key of an entry's order. An earlier build may have saved that under the very text that its caller gave.
@@ -205,6 +207,8 @@ func (m *Member) unlessOwnKey(before *Roster, refusal error) error {
 		return code.Unavailable.Errorf("the member's new key is not admitted yet (%v)", refusal)
 	case api.IsKeyReplaced(refusal), listed && member && successor.Address != card.Address:
 		return code.BadConfig.Errorf("this member's key has been replaced; start again with the profile that has the new key (%v)", refusal)
+	case errors.Is(refusal, errOwnCardRetired), errors.Is(refusal, errOwnCardUnlisted):
+		return code.BadConfig.Errorf("this member's key is not in force; ask the authority whether it is on the roster (%v)", refusal)
 	case !IsRefusal(refusal):
 		return code.BadConfig.Errorf("every gateway refuses this member's key; ask the authority whether it is on the roster (%v)", refusal)
 	}

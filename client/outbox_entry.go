@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/net/failover"
+	"tidewater.example/sealed/internal/protocol/fate"
 	"tidewater.example/sealed/internal/protocol/sale"
 	"tidewater.example/sealed/internal/storage/queue"
 )
@@ -54,13 +55,16 @@ func (e *entry) order(m *Member) Order {
 		return e.body, nil
 	}
 	// An offer is refused here and not in Body, which also judges a saved trade. So a refusal means that the key has none.
-	if e.Offer != nil {
+	if acceptance, ok := fate.Parse(m.ledger.ID(), e.body); ok && e.Offer != nil {
+		order.accepts = &acceptance.Offer
 		order.Check = func(ctx context.Context) error {
-			err := e.Offer.checkOpen(ctx, m)
-			if err == nil && madeFor.Sign != e.Offer.Key {
-				err = code.BadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", e.To)
+			if err := e.Offer.checkOpen(ctx, m); err != nil {
+				return err
 			}
-			return err
+			if madeFor.Sign != e.Offer.Key {
+				return code.BadOffer.Errorf("the offer is not signed with the key that %s holds now; ask for a new offer", e.To)
+			}
+			return m.checkNotCancelled(ctx, acceptance.Offer)
 		}
 	}
 	return order

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/fate"
 )
 
 // An Acceptance holds what an outbox must know of the offer that a Request accepts. Package deal fills it in.
@@ -52,23 +53,76 @@ func (e *entry) place(ctx context.Context, m *Member, order Order) (_ *Receipt, 
 			return receipt, receipt != nil, err
 		}
 	}
-	if e == nil || e.Offer == nil {
+	if order.accepts == nil {
 		return m.Place(ctx, order)
 	}
 	// Every earlier build accepted under the offer's own key. A dated key is spared that look-up until it would be refused.
 	if _, dated, _ := KeyTime(e.Reference); !dated && e.Reference != e.Offer.Reference {
-		if earlier, err := e.acceptedWithNoKey(ctx, m); earlier != nil || err != nil {
+		earlier, err := e.acceptedWithNoKey(ctx, m)
+		if err != nil {
 			return earlier, earlier != nil, err
+		} else if earlier != nil {
+			return e.adopt(ctx, m, order, earlier)
 		}
 	}
 	receipt, repeated, err := m.Place(ctx, order)
 	err = e.judge(receipt, err)
-	if errors.Is(err, code.ExpiredOffer) || errors.Is(err, code.BadOffer) {
-		if earlier, unknown := e.acceptedWithNoKey(ctx, m); earlier != nil || unknown != nil {
-			return earlier, earlier != nil, unknown
-		}
+	earlier, unknown := e.acceptedDespite(ctx, m, order, err)
+	switch {
+	case unknown != nil:
+		return nil, false, unknown
+	case earlier != nil:
+		return e.adopt(ctx, m, order, earlier)
 	}
 	return receipt, repeated, err
+}
+
+// acceptedDespite returns the receipt of another key's acceptance of an offer, if this key's has been refused for good.
+// With neither a receipt nor an error, the refusal is true of every key.
+func (e *entry) acceptedDespite(ctx context.Context, m *Member, order Order, refusal error) (*Receipt, error) {
+	if order.accepts == nil || !errors.Is(refusal, code.ExpiredOffer) && !errors.Is(refusal, code.BadOffer) {
+		return nil, nil
+	}
+	if earlier, err := e.acceptedWithNoKey(ctx, m); earlier != nil && err == nil { // which needs no office
+		return earlier, nil
+	}
+	earlier, _, err := m.acceptedElsewhere(ctx, *order.accepts)
+	return earlier, err
+}
+
+// adopt answers with the receipt of another key's acceptance. It first saves the offer under the entry's own key too, late or
+// not. That adds nothing to the deal, but a key that was told of success and stayed empty could accept a second offer.
+func (e *entry) adopt(ctx context.Context, m *Member, order Order, earlier *Receipt) (_ *Receipt, repeated bool, _ error) {
+	if e.Reference == e.Offer.Reference { // which can accept no other
+		return earlier, true, nil
+	}
+	order.Check = nil
+	own, _, err := m.Place(ctx, order)
+	switch {
+	case own == nil && IsRefusal(err): // as when the maker has left
+		return earlier, true, code.Replayed.Errorf("the offer was accepted before, by trade %v under another key, and counts once", earlier.ID)
+	case err == nil && own.Position < earlier.Position && e.judge(own, nil) == nil:
+		return own, true, nil
+	case err == nil, errors.Is(err, code.BadOffer):
+		return earlier, true, nil
+	}
+	return own, own != nil, err
+}
+
+// checkNotCancelled refuses an offer whose deal has ended before it was accepted.
+func (m *Member) checkNotCancelled(ctx context.Context, offer fate.Offer) error {
+	if offer.Cancels {
+		m.NoteCancellation(offer.Deal)
+		return nil
+	}
+	if !m.mayHaveCancelled(offer.Deal) {
+		return nil
+	}
+	earlier, ended, err := m.acceptedElsewhere(ctx, offer)
+	if earlier != nil || ended {
+		return code.BadOffer.Errorf("the offer's deal has been cancelled or voided, so accepting it would count for nothing; ask for a new offer")
+	}
+	return err
 }
 
 // acceptedWithNoKey returns the receipt of a timely acceptance under the offer's own key, or nothing if there is provably none.
@@ -94,6 +148,16 @@ func (e *entry) acceptedWithNoKey(ctx context.Context, m *Member) (*Receipt, err
 		}
 	}
 	return nil, nil
+}
+
+// outcome is Outcome for the order of an entry, which may be nil. It judges an acceptance as place does.
+func (e *entry) outcome(ctx context.Context, m *Member, order Order) (*Receipt, error) {
+	receipt, err := m.Outcome(ctx, order)
+	err = e.judge(receipt, err)
+	if earlier, unknown := e.acceptedDespite(ctx, m, order, err); earlier != nil || unknown != nil {
+		return earlier, unknown
+	}
+	return receipt, err
 }
 
 // judge returns the error of Place, or ErrExpiredOffer for an acceptance that was saved too late.

@@ -61,8 +61,7 @@ var ErrNotQueued = code.UnknownID.Errorf("the entry waits in the outbox no more"
 // Add durably queues a request, and sends nothing. Send or Flush finishes it. If it is refused then, it stays in List
 // as a failure until it is added again or discarded. Adding a request that waits already changes nothing.
 //
-// If another order waits under the key, the error is ErrReplayed, and if a withdrawal does, it is ErrUnavailable.
-// That entry is returned beside either.
+// If another order or a withdrawal waits under the key, the error is ErrUnavailable, and that entry is returned beside it.
 func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 	key, err := BareKey(r.Reference)
 	if err != nil {
@@ -167,12 +166,12 @@ func (o *Outbox) sendQueued(ctx context.Context, q Queued, watched bool) (_ *Rec
 // Outcome is [Member.Outcome] for a Request. It neither keeps nor sends anything.
 func (o *Outbox) Outcome(ctx context.Context, r Request) (*Receipt, error) {
 	e := entryOf(r)
-	receipt, err := o.member.Outcome(ctx, e.order(o.member))
+	receipt, err := e.outcome(ctx, o.member, e.order(o.member))
 	if _, invalid := BareKey(r.Reference); invalid != nil && errors.Is(err, code.Malformed) {
 		e.Reference = importedKey(r.Reference)
-		receipt, err = o.member.Outcome(ctx, e.order(o.member))
+		receipt, err = e.outcome(ctx, o.member, e.order(o.member))
 	}
-	return receipt, e.judge(receipt, err)
+	return receipt, err
 }
 
 // Find describes the entry under a bare key, and reports whether there is one.

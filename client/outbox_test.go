@@ -177,7 +177,7 @@ func TestAnotherOrderUnderAWaitingKeyIsRefusedAndReplacesNothing(t *testing.T) {
 	_, submitted := o.SubmitTo(ctx, "order", "bob", always([]byte("changed")))
 	_, added := o.Add(ctx, client.Request{Reference: `"order"`, To: "ann", Body: body})
 	for _, err := range []error{submitted, added} {
-		if !errors.Is(err, client.ErrReplayed) || client.IsFinal(err) || g.trades() > 0 {
+		if !errors.Is(err, client.ErrUnavailable) || client.IsFinal(err) || g.trades() > 0 {
 			t.Errorf("another order gives %v", err)
 		}
 	}

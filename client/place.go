@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -44,12 +45,12 @@ func (m *Member) Outcome(ctx context.Context, o Order) (*Receipt, error) {
 }
 
 // Withdraw gives an order up. With no error, no trade that binds will ever be saved under the key, whichever copies of the order
-// are still in flight or queued. It saves a trade that binds nobody, and returns the receipt of that.
+// are still in flight or queued. It saves a trade that binds nobody, and returns the receipt of that, or of an acceptance that
+// was saved under the key too late to count.
 //
 // If the order has won, the error is ErrReplayed, with the receipt of its trade. Other errors are as for Place.
 func (m *Member) Withdraw(ctx context.Context, key string) (*Receipt, error) {
-	o := Order{Reference: key, Body: func(_, _ Address) ([]byte, error) { return []byte{0}, nil }}
-	receipt, err := (&placement{member: m, order: o, intent: toEnd}).run(ctx)
+	receipt, err := (&placement{member: m, order: emptyOrder(key), intent: toEnd}).run(ctx)
 	switch {
 	case receipt == nil:
 		return nil, err
@@ -59,6 +60,11 @@ func (m *Member) Withdraw(ctx context.Context, key string) (*Receipt, error) {
 		return receipt, code.Replayed.Errorf("the order was saved as trade %v, which binds, so it cannot be withdrawn", receipt.ID)
 	}
 	return receipt, err
+}
+
+// emptyOrder returns one whose trade is only to fill its key's slot.
+func emptyOrder(key string) Order {
+	return Order{Reference: key, Body: func(_, _ Address) ([]byte, error) { return []byte{0}, nil }}
 }
 
 // OrderID returns the ID that a bare key's trade has, if the member's present key saves it. It makes no call.
@@ -88,6 +94,7 @@ type placement struct {
 	member *Member
 	order  Order
 	intent intent
+	author *Keys // of a pledge; nil stands for the member
 
 	key    orderKey
 	id     ID             // of the old trade or the slot, for an error
@@ -338,7 +345,7 @@ func (p *placement) draft(ctx context.Context, b basis) (*share.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return share.NewDraftIn(p.slot, m.keys, m.ledger.verifier.Ledger(), to, body, rand.Reader)
+	return share.NewDraftIn(p.slot, cmp.Or(p.author, m.keys), m.ledger.verifier.Ledger(), to, body, rand.Reader)
 }
 
 func (p *placement) counterparty(b basis) (Address, error) {

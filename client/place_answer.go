@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/protocol/fate"
 )
 
 // answerSlot returns the answer that the trade in a card's slot gives. It returns nothing for one that was saved after the
@@ -99,11 +100,35 @@ func (p *placement) conclude(ctx context.Context, saved *Receipt, f finding, at 
 	if err != nil {
 		return nil, err
 	}
+	if f.trade != nil && f.parties.Refusal == "" {
+		if verdict, settled := p.judgeAcceptance(saved, f, counterparty); settled {
+			return saved, verdict
+		}
+	}
 	verdict, err := judgeOrder(f, &p.order, counterparty)
 	if err != nil {
 		return nil, refusal{fmt.Errorf("%w; the key has trade %v, which binds, and may be this order", err, saved.ID)}
 	}
 	return saved, verdict
+}
+
+// judgeAcceptance answers for a trade that accepts an offer, if its body alone would give a wrong answer.
+func (p *placement) judgeAcceptance(saved *Receipt, f finding, counterparty string) (verdict error, settled bool) {
+	if p.order.accepts != nil && f.isOrder && p.order.Check != nil { // the check has passed this very signature
+		return nil, false
+	}
+	acceptance, isAcceptance := fate.Parse(p.member.ledger.ID(), f.trade.Body)
+	isOrder := p.order.accepts != nil && acceptance.Offer == *p.order.accepts && f.parties.To == counterparty
+	switch {
+	case !isAcceptance:
+		return nil, false
+	case p.intent == toEnd && !acceptance.Counts(saved.Time, f.trade.To.Sign):
+		return errEnded(saved.ID, "it accepts an offer too late, or one that is not validly signed"), true
+	case isOrder && !f.trade.To.Sign.Verify(acceptance.Digest(), acceptance.Signature):
+		return code.BadOffer.Errorf("trade %v counts for nothing, because its offer is not signed with the key that %s held then; "+
+			"ask for a new offer", saved.ID, counterparty), true
+	}
+	return nil, isOrder
 }
 
 // nameOf returns the member that has or had an address, or nothing. It proves the tip if the roster at hand lacks the

@@ -23,12 +23,14 @@ func mayOrder(b basis, own Address, key orderKey) (Card, error) {
 	case b.retired(card):
 		return Card{}, errOwnCardRetired
 	case !inForce:
-		return Card{}, code.UnknownMember.Errorf("this member's key is not on the roster in force; have its card admitted, and repeat the order")
+		return Card{}, errOwnCardUnlisted
 	case !key.ripeAt(blockTime(b.header)):
 		return Card{}, key.errTooEarly("the ledger's time", blockTime(b.header))
 	}
 	return card, nil
 }
+
+var errOwnCardUnlisted = code.UnknownMember.Errorf("this member's key is not on the roster in force; have its card admitted, and repeat the order")
 
 var errOwnCardRetired = code.UnknownMember.Errorf("this profile's key has been retired, and an earlier call may have saved the order; " +
 	"repeat it under the same key with the profile that has the member's new key")

@@ -134,7 +134,7 @@ func TestTypeScriptAndGoMakeOneOfferUnderAKey(t *testing.T) {
 func TestTypeScriptAcceptsAnOfferOnce(t *testing.T) {
 	g, ts := scriptedGrid(t)
 	g.HandoverAgo(0)
-	profile, key := g.install(ann), client.NewKey()
+	profile, key := g.installWith(g.idleOffice()), client.NewKey()
 	offerFor := func(d time.Duration) *deal.Offer { return g.offerToAnn(time.Now().Add(d)) }
 	first, second, third := offerFor(time.Hour), offerFor(2*time.Hour), offerFor(3*time.Hour)
 
@@ -147,6 +147,7 @@ func TestTypeScriptAcceptsAnOfferOnce(t *testing.T) {
 	g.saveOffer(g.install(ann), second)
 	ts.answers(g, accepting(profile, "", second), 2, "")
 	ts.answers(g, accepting(profile, "order-17", second), 2, "")
+	ts.answers(g, accepting(profile, "order-17", third), 3, code.Replayed)
 
 	ts.answers(g, accepting(g.install(bob), "", third), 0, code.ForeignOffer)
 	altered, foreign := *third, *third
@@ -159,7 +160,9 @@ func TestTypeScriptAcceptsAnOfferOnce(t *testing.T) {
 	expired, savedLate := offerFor(-time.Minute), offerFor(-2*time.Minute)
 	ts.answers(g, accepting(profile, client.NewKey(), expired), 0, code.ExpiredOffer)
 	g.saveOffer(g.install(ann), savedLate)
-	ts.answers(g, accepting(profile, "", savedLate), 3, code.ExpiredOffer)
+	ts.answers(g, accepting(profile, "", savedLate), 4, code.ExpiredOffer)
+	ts.answers(g, task{Profile: profile, Verb: "withdraw", Key: savedLate.Reference()}, 4, "")
+	ts.answers(g, accepting(g.install(ann), client.NewKey(), expired), 0, code.UnknownFate)
 
 	// A replaced key ends its offers, and leaves its deals standing.
 	g.replaceKeys("bob", newBob)
@@ -167,7 +170,27 @@ func TestTypeScriptAcceptsAnOfferOnce(t *testing.T) {
 	ts.answers(g, accepting(profile, key, first), 1, "")
 	ts.answers(g, accepting(profile, client.NewKey(), second), 2, "")
 	must(t, third.Sign(client.NewKeys([32]byte{newBob})))
-	ts.answers(g, accepting(profile, client.NewKey(), third), 4, "")
+	ts.answers(g, accepting(profile, client.NewKey(), third), 6, "")
+	must(t, first.Sign(client.NewKeys([32]byte{newBob})))
+	ts.answers(g, accepting(profile, key, first), 1, "")
+}
+
+func TestTypeScriptRefusesNoOfferThatIsAccepted(t *testing.T) {
+	g, ts := scriptedGrid(t)
+	marketOn(g)
+	profile := g.installWith(g.realOffice())
+	_, outbox := g.start(profile)
+	undated := accepting(profile, "order-17", g.offerToAnn(time.Now().Add(time.Hour)))
+	ts.answers(g, undated, 1, "")
+	expired, first := g.acceptShortOffer(outbox)
+	_, err := g.definitely(outbox, expired, "") // so the office has caught up
+	must(t, err)
+	ts.answers(g, accepting(profile, "", expired), first.Position, "")
+	ts.answers(g, accepting(profile, client.NewKey(), expired), first.Position, "")
+	ts.answers(g, accepting(profile, client.NewKey(), g.offerToAnn(time.Now().Add(-time.Minute))), 0, code.ExpiredOffer)
+	g.removeMember("bob")
+	ts.answers(g, accepting(profile, client.NewKey(), g.offerToAnn(time.Now().Add(time.Minute))), 0, code.UnknownMember)
+	ts.answers(g, undated, 1, "")
 }
 
 // Only a block at or past the deadline proves that no earlier attempt can still be saved in time.

@@ -112,7 +112,11 @@ func ProposeCancel(ctx context.Context, m *client.Member, terms *Terms, expires 
 	if err != nil {
 		return nil, err
 	}
-	return propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: expires})
+	offer, err := propose(ctx, m, &Offer{Kind: KindCancel, Terms: *terms, CancelBy: expires})
+	if err == nil {
+		m.NoteCancellation(offer.Deal)
+	}
+	return offer, err
 }
 
 // expiry returns that of a new offer, which is DefaultValidity from now if none is given, and refuses one that has passed.
@@ -195,7 +199,8 @@ func (o *Offer) Request(m *client.Member, key string) (client.Request, error) {
 //
 // An error that comes with a receipt says that the trade is saved but adds nothing. That is
 // client.ErrReplayed if an earlier call had saved it, and ErrExpiredOffer if its block came too late.
-// ErrExpiredOffer with no receipt says that no call has saved it in time, and that none can.
+// ErrExpiredOffer with no receipt says that no call has saved it in time, under any key, and that none can. That takes an
+// office's word, and without one the error is client.ErrUnknownFate, after which the call is to be repeated.
 func Accept(ctx context.Context, outbox *client.Outbox, o *Offer) (*client.Receipt, error) {
 	receipt, repeated, err := AcceptUnder(ctx, outbox, o, "")
 	if err == nil && repeated {
@@ -212,8 +217,8 @@ func ErrAcceptedBefore(first *client.Receipt) error {
 // AcceptUnder is Accept under a key, such as [client.Member.NewKey] returns. A repeat gets the first receipt with no error.
 //
 // The key names this one acceptance, so another offer under it is client.ErrReplayed, and [client.Outbox.Withdraw] ends it.
-// Give the same key in every attempt. Under two keys an offer is saved twice, though its deal counts once, and ErrExpiredOffer
-// does not know of the other key. A dated key costs the ledger least. An empty one stands for the offer's Reference.
+// Give the same key in every attempt. Under two keys an offer is saved twice, though its deal counts once, and the second gets the first receipt
+// if it comes too late. A dated key costs the ledger least. An empty one stands for the offer's Reference.
 func AcceptUnder(ctx context.Context, outbox *client.Outbox, o *Offer, key string) (_ *client.Receipt, repeated bool, _ error) {
 	request, err := o.Request(outbox.Member(), key)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/protocol/fate"
 )
 
 // The kinds of trade that this package adds to those of package energy.
@@ -90,8 +91,5 @@ func (b *body) checkWith(terms *Terms) error {
 
 // offered returns what the maker of an offer signs.
 func offered(kind energy.Kind, id ID, deadline time.Time) digest.Hash {
-	if kind == KindCancel {
-		return digest.Sum(digest.DealCancel, id[:], digest.U64(uint64(deadline.Unix())))
-	}
-	return digest.Sum(digest.DealOffer, id[:])
+	return fate.Offer{Deal: digest.Hash(id), Cancels: kind == KindCancel, Deadline: deadline}.Digest()
 }

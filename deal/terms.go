@@ -27,6 +27,7 @@ import (
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/fate"
 	"tidewater.example/sealed/internal/protocol/sale"
 )
 
@@ -69,11 +70,8 @@ func (id *ID) UnmarshalText(text []byte) error { return wire.FromHex(id[:], text
 // Expires returns the expiry of the deal's terms, if that is before the year 2106.
 func (id ID) Expires() time.Time { return unix(int64(binary.BigEndian.Uint32(id[:]))) }
 
-func newID(ledger digest.Hash, expires time.Time, encodedTerms []byte) (id ID) {
-	sum := digest.Sum(digest.DealID, ledger[:], encodedTerms)
-	binary.BigEndian.PutUint32(id[:], uint32(expires.Unix()))
-	copy(id[4:], sum[:])
-	return id
+func newID(ledger digest.Hash, expires time.Time, encodedTerms []byte) ID {
+	return ID(fate.DealID(ledger, expires, encodedTerms))
 }
 
 // idOn returns the ID of terms that have been checked.

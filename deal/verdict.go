@@ -9,11 +9,12 @@ import (
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/rosters/offices"
 )
 
 // Office is the name of the one member that may void or adjust deals. The authority appoints the office by
 // admitting a card under this name. A grant would not do, since a regulator holds one too.
-const Office = "settlement"
+const Office = offices.Settlement
 
 // The reasons why a trade that begins as a deal does binds nobody, besides energy.WrongParties and those of the roster.
 const (

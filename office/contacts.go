@@ -1,86 +1,37 @@
 package office
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
-
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
-	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/internal/rosters/offices"
 )
 
 // ContactFile is the file of a profile that lists the offices. It holds one Contact, or an [[office]] table for each.
-const ContactFile = "office.toml"
+const ContactFile = offices.File
 
-// A Contact says how to reach an office. The address is not trusted: the
-// server there must prove the key that the member has under the roster in force.
-type Contact struct {
-	Address  string `toml:"address"`  // host:port
-	Member   string `toml:"member"`   // who runs it; the default is deal.Office
-	Priority int    `toml:"priority"` // the lowest is tried first, so give far offices a higher one
-}
+// A Contact says how to reach an office: its Address as host:port, the Member that runs it, which by default is
+// deal.Office, and a Priority, of which the lowest is tried first. The address is not trusted: the server there must
+// prove the key that the member has under the roster in force.
+type Contact offices.Contact
 
 // Open is New with the contacts that a profile holds.
 func Open(m *client.Member, profile string) (*Client, error) {
-	path := filepath.Join(profile, ContactFile)
-	text, err := os.ReadFile(path)
+	listed, err := offices.Read(profile)
 	if err != nil {
-		return nil, code.BadConfig.Errorf(`%v; write the office's address there, as in address = "office.example.org:7440"`, err)
+		return nil, err
 	}
-	contacts, err := parseContacts(text)
-	if err != nil {
-		return nil, code.BadConfig.Errorf("%s: %v", path, err)
-	}
+	contacts := convert[Contact](listed)
 	return New(m, contacts[0], contacts[1:]...), nil
 }
 
-// parseContacts returns at least one, or an error.
-func parseContacts(text []byte) ([]Contact, error) {
-	var file struct {
-		Contact
-		Offices []Contact `toml:"office"`
-	}
-	if err := config.DecodeTOML(text, &file); err != nil {
-		return nil, err
-	}
-	contacts := file.Offices
-	if len(contacts) == 0 {
-		contacts = []Contact{file.Contact}
-	} else if file.Contact != (Contact{}) {
-		return nil, errors.New("it has both [[office]] tables and settings outside them; give each office a table of its own")
-	}
-	listed := make(map[string]bool)
-	for _, contact := range contacts {
-		if err := config.CheckAddresses("address", contact.Address); err != nil {
-			return nil, err
-		}
-		if listed[contact.Address] {
-			return nil, fmt.Errorf("address: %s is listed twice", contact.Address)
-		}
-		listed[contact.Address] = true
-	}
-	return contacts, nil
+// rank returns the contacts in the order in which a member tries them.
+func rank(contacts []Contact, name string) []Contact {
+	return convert[Contact](offices.Rank(convert[offices.Contact](contacts), name))
 }
 
-// rank returns the contacts in the order in which a member tries them. Those of one priority are ordered by a hash with the
-// member's name (rendezvous hashing). So members are spread evenly, and those of a dead office spread evenly over the rest.
-func rank(contacts []Contact, name string) []Contact {
-	ranked := slices.Clone(contacts)
-	for i := range ranked {
-		ranked[i].Member = cmp.Or(ranked[i].Member, deal.Office)
+func convert[To, From Contact | offices.Contact](contacts []From) []To {
+	converted := make([]To, len(contacts))
+	for i, contact := range contacts {
+		converted[i] = To(contact)
 	}
-	weight := func(c Contact) []byte {
-		sum := sha256.Sum256([]byte(name + "\x00" + c.Address))
-		return sum[:]
-	}
-	slices.SortFunc(ranked, func(a, b Contact) int {
-		return cmp.Or(cmp.Compare(a.Priority, b.Priority), slices.Compare(weight(a), weight(b)))
-	})
-	return ranked
+	return converted
 }

@@ -26,11 +26,7 @@ var errStale = code.Unavailable.Errorf("it is behind the ledger")
 
 // lasting reports whether trying the same office again would end in the same error.
 func lasting(err error) bool {
-	switch code.Of(err) {
-	case code.BadInbox, code.ExpiredCursor, code.UnknownMember, code.BadConfig, code.Malformed, code.TooOld:
-		return true
-	}
-	return false
+	return code.Of(err).LastsAtOffice()
 }
 
 // A failover decides which office a watch dials next, and when. It goes round them all before it waits again.

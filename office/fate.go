@@ -3,31 +3,54 @@ package office
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/officeapi"
-	"tidewater.example/sealed/internal/protocol/genesis"
+	"tidewater.example/sealed/internal/protocol/fate"
+	"tidewater.example/sealed/internal/rosters/offices"
 )
 
 // A State is what has become of an offer of a deal.
-type State string
+type State = fate.State
 
-// An offer is open until it is accepted or has lapsed. Only an accepted one can change again, by ending.
+// An offer is open until it is accepted, has lapsed or has ended. Lapsed and ended are final.
 const (
-	OfferOpen     State = "open"
-	OfferAccepted State = "accepted"
-	OfferLapsed   State = "lapsed" // its deadline has passed on the ledger, and no trade accepted it
-	OfferEnded    State = "ended"  // it was accepted, and the deal was then cancelled or voided
+	OfferOpen     = fate.Open
+	OfferAccepted = fate.Accepted
+	OfferLapsed   = fate.Lapsed // its deadline has passed on the ledger, and no trade accepted it
+	OfferEnded    = fate.Ended  // its deal was cancelled or voided, before or after it was accepted
 
-	// OfferUnknown is in place of OfferLapsed if the deadline had passed when the ledger's predecessor ended. That ledger may have accepted the offer.
-	OfferUnknown State = "unknown"
+	// OfferUnknown is in place of OfferLapsed if the offer may have been accepted by a trade that was written off
+	// before the office had read it, or on the lost ledger that this one follows.
+	OfferUnknown = fate.Unknown
 )
 
 // An Offered names an offer of a deal that the member has made or received.
 type Offered struct {
 	Deal     deal.ID
 	Deadline time.Time
+
+	// Ledger is the offer's field of that name. Without it no offer lapses on a ledger that follows a lost one.
+	Ledger digest.Hash
+	// Made is a time of the ledger's before which the offer did not exist. Without it no offer lapses while the office lacks any earlier trade.
+	Made time.Time
+}
+
+// facts returns those that need no office.
+func (o Offered) facts(l *client.Ledger, readUntil time.Time) fate.Facts {
+	f := fate.Facts{Deadline: o.Deadline, Made: o.Made, ReadUntil: readUntil, Origin: fate.ThisLedger}
+	switch {
+	case l == nil, o.Ledger == l.ID(): // a News that a caller has made has no ledger
+	case o.Ledger != digest.Hash{}:
+		f.Origin = fate.OtherLedger
+	case l.Genesis().Predecessor != nil:
+		f.Origin = fate.EitherLedger
+	}
+	return f
 }
 
 // An Acceptance is the office's word that a trade was the first to accept a deal of the member's.
@@ -42,8 +65,8 @@ type Fate struct {
 	Entry Entry // of the trade that accepted it, if any
 }
 
-// Fates returns what has become of each of some offers, as the ledger ends now. As with an inbox, the office could leave an
-// acceptance out, and cannot know of one that was written off before it was read. [Client.Fetch] proves those that it names.
+// Fates returns what has become of each of some offers, as the ledger ends now. As with an inbox, the
+// office could leave an acceptance out. [Client.Fetch] proves those that it names.
 func (c *Client) Fates(ctx context.Context, offers ...Offered) ([]Fate, error) {
 	now, _ := c.member.Clock()
 	var passed time.Time // the latest deadline that has come; the answer is for a ledger that has reached it
@@ -52,47 +75,33 @@ func (c *Client) Fates(ctx context.Context, offers ...Offered) ([]Fate, error) {
 			passed = o.Deadline
 		}
 	}
-	request, err := newRequest(ctx, c, []deal.ID(nil), passed)
+	request, err := newRequest(ctx, c, []digest.Hash(nil), passed)
 	if err != nil {
 		return nil, err
 	}
-	accepted := make(map[deal.ID]Entry)
+	writtenOff := sync.OnceValues(func() (officeapi.Set, error) { return c.member.WrittenOff(ctx) })
+	fates := make([]Fate, 0, len(offers))
 	for part := range slices.Chunk(offers, officeapi.MaxAcceptances) {
 		request.Query = request.Query[:0]
 		for _, o := range part {
-			request.Query = append(request.Query, o.Deal)
+			request.Query = append(request.Query, digest.Hash(o.Deal))
 		}
-		_, err := call[struct{}](ctx, c, officeapi.AcceptancesPath, request, func(a *Acceptance) error {
-			if !slices.Contains(request.Query, a.Deal) || a.Position == 0 || a.Position > request.Through {
-				return ErrBadInbox.Errorf("the office names an acceptance that was not asked for")
-			}
-			accepted[a.Deal] = a.Entry
-			return nil
+		answer, err := offices.Gather(request, func(each func(*officeapi.DealTrade) error) (*officeapi.Acceptances, error) {
+			return call[officeapi.Acceptances](ctx, c, officeapi.AcceptancesPath, request, each)
 		})
+		if err == nil {
+			err = answer.CompleteLosses(ctx, func(context.Context) (officeapi.Set, error) { return writtenOff() })
+		}
 		if err != nil {
 			return nil, err
 		}
-	}
-	fates := make([]Fate, len(offers))
-	for i, o := range offers {
-		entry := accepted[o.Deal]
-		fates[i] = Fate{stateOf(entry, o.Deadline, passed, c.member.Ledger().Genesis().Predecessor), entry}
+		for _, o := range part {
+			first := answer.Accepted[digest.Hash(o.Deal)]
+			entry := Entry{Position: first.Position, ID: first.ID, Time: first.Time, Links: Links{EndedBy: first.EndedBy}}
+			fates = append(fates, Fate{answer.Fate(digest.Hash(o.Deal), o.facts(c.member.Ledger(), passed)), entry})
+		}
 	}
 	return fates, nil
-}
-
-func stateOf(acceptance Entry, deadline, passed time.Time, old *genesis.Predecessor) State {
-	switch {
-	case acceptance.EndedBy > 0:
-		return OfferEnded
-	case acceptance.Position > 0:
-		return OfferAccepted
-	case deadline.After(passed):
-		return OfferOpen
-	case old != nil && !deadline.After(old.Ended()):
-		return OfferUnknown
-	}
-	return OfferLapsed
 }
 
 // Fetch is [Client.Check] by the office's own proof, so that no gateway learns whose trade it is. It reads the trade

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/protocol/fate"
 )
 
 // ErrExpiredCursor says that no office still has the proof of a trade after a watch's cursor. See Watch.ReadExpired.
@@ -37,11 +38,16 @@ type News struct {
 	Outage error
 	// Office is the one that gave the news, or has failed.
 	Office Contact
+
+	ledger *client.Ledger
 }
 
 // Lapsed reports whether the offer can no longer be accepted, and any acceptance of it has been given by now. The maker's own
 // clock cannot say that, since an acceptance may be on its way. Call Watch.Expect, or an idle ledger may never get that far.
-func (n *News) Lapsed(o *deal.Offer) bool { return !n.Time.Before(o.Deadline()) }
+// An offer for another ledger never lapses, since that ledger may have accepted it.
+func (n *News) Lapsed(o *deal.Offer) bool {
+	return fate.Of(Offered{Deadline: o.Deadline(), Ledger: o.Ledger}.facts(n.ledger, n.Time)) == fate.Lapsed
+}
 
 // A Watch is the member's inbox, kept open. An office pushes each trade with its proof, which the
 // member verifies and opens with no call to a gateway. So the office can forge no trade, though it can leave one out.
@@ -66,7 +72,7 @@ func (c *Client) Watch(after Cursor) *Watch {
 	return &Watch{
 		client: c, deadlines: deadlines{changed: make(chan struct{}, 1)}, rosters: rosterFetcher{member: c.member},
 		judge:    deal.BatchJudge{Party: c.member.Keys()},
-		progress: progress{reader: c.member.NewPushReader(after.Position, after.trusted), owner: after.owner, position: after.Position, proven: after.Position},
+		progress: progress{ledger: c.member.Ledger(), reader: c.member.NewPushReader(after.Position, after.trusted), owner: after.owner, position: after.Position, proven: after.Position},
 	}
 }
 
@@ -120,6 +126,7 @@ func retryAfter(err error) time.Duration {
 
 // A progress is how far a watch has come, at whichever offices.
 type progress struct {
+	ledger   *client.Ledger
 	reader   *client.PushReader
 	owner    owner           // zero until it is known
 	position uint64          // by an office's word
@@ -129,7 +136,7 @@ type progress struct {
 }
 
 func (p *progress) news(office Contact) *News {
-	return &News{Cursor: Cursor{p.position, p.owner, p.reader.Trusted()}, Time: p.time, Office: office}
+	return &News{Cursor: Cursor{p.position, p.owner, p.reader.Trusted()}, Time: p.time, Office: office, ledger: p.ledger}
 }
 
 func (p *progress) outage(office Contact, why error) *News {

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/rosters/offices"
 )
 
 func TestAProfileListsOneOfficeOrSeveral(t *testing.T) {
@@ -28,7 +29,7 @@ func TestAProfileListsOneOfficeOrSeveral(t *testing.T) {
 		a + "[[office]]\n":                  "address",
 		a + "adress = \"b:1\"\n":            "adress",
 	} {
-		contacts, err := parseContacts([]byte(text))
+		contacts, err := offices.Parse([]byte(text))
 		if got := fmt.Sprint(contacts); err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %s and %v, not %s", text, got, err, want)
 		}

@@ -235,7 +235,8 @@ func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {
 
 func TestHealthAndMetricsShowAnOutage(t *testing.T) {
 	t.Parallel()
-	p := start(t, layOut(t, devnet.Options{Dealers: 4}).ProfileDir("m0"))
+	c := layOut(t, devnet.Options{Dealers: 4})
+	p := start(t, c.ProfileDir("m0"))
 	value := func(name string) float64 {
 		t.Helper()
 		parser := expfmt.NewTextParser(model.LegacyValidation)
@@ -248,15 +249,14 @@ func TestHealthAndMetricsShowAnOutage(t *testing.T) {
 	p.refuses(500, "bad_config", "GET /v1/health", "", "")
 	p.refuses(500, "bad_config", "POST /v1/offers", client.NewKey(), terms("m1", ""))
 	p.setLimits("# the defaults")
-	p.call(200, "POST /v1/offers", client.NewKey(), terms("m1", ""))
-	p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(9994, "m1", ""))
-	if value("healthy") != 1 || value("commitments") != 1 {
+	p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(10_001, "m1", ""))
+	if value("healthy") != 1 || value("commitments") != 0 {
 		t.Errorf("the metrics are:\n%s", p.call(200, "GET /metrics", "", ""))
 	}
-	p.call(202, "POST /v1/trades?to=m1&wait=0", client.NewKey(), "x")
+	p.call(202, "POST /v1/deals?wait=0", client.NewKey(), signOffline(t, c.ProfileDir("m1"), "m0", 7))
 	waitUntil(t, "an attempt has failed", func() bool { return value("healthy") == 0 })
 	p.refuses(503, "unavailable", "GET /v1/health", "", "")
-	if metrics := p.call(200, "GET /metrics", "", ""); value("queued") != 1 || !strings.Contains(metrics, `{operation="offer",code="over_limit"} 1`) {
+	if metrics := p.call(200, "GET /metrics", "", ""); value("queued") != 1 || value("commitments") != 1 || !strings.Contains(metrics, `{operation="offer",code="over_limit"} 1`) {
 		t.Errorf("the metrics are:\n%s", metrics)
 	}
 }
@@ -265,10 +265,9 @@ func TestHealthAndMetricsShowAnOutage(t *testing.T) {
 func TestAnotherRequestUnderItsKeyTakesNoAcceptancePastTheLimits(t *testing.T) {
 	t.Parallel()
 	c := layOut(t, devnet.Options{Dealers: 4})
-	maker, taker, key := start(t, c.ProfileDir("m0")), start(t, c.ProfileDir("m1")), client.NewKey()
-	offer := maker.call(200, "POST /v1/offers", client.NewKey(), termsOf(6000, "m1", ""))
-	queued := client.NewKey()
-	taker.call(202, "POST /v1/deals?wait=0", queued, maker.call(200, "POST /v1/offers", client.NewKey(), termsOf(2, "m1", "")))
+	taker, key := start(t, c.ProfileDir("m1")), client.NewKey()
+	offer, queued := signOffline(t, c.ProfileDir("m0"), "m1", 6000), client.NewKey()
+	taker.call(202, "POST /v1/deals?wait=0", queued, signOffline(t, c.ProfileDir("m0"), "m1", 2))
 	taker.call(202, "POST /v1/trades?to=nobody&wait=0", key, "x")
 	taker.setLimits("max_wh_per_quarter = 5999")
 	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=0", key, offer)

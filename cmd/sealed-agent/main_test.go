@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -27,6 +28,20 @@ var delivery = time.Now().Add(24 * time.Hour).Truncate(time.Hour).UTC()
 func terms(to, more string) string {
 	return fmt.Sprintf(`{"to": %q, "side": "buy", "amount_wh": 7, "price_millionths_per_kwh": 0,
 		"start": %q, "end": %q%s}`, to, delivery.Format(time.RFC3339), delivery.Add(15*time.Minute).Format(time.RFC3339), more)
+}
+
+// signOffline returns a member's offer to buy. An agent would need the ledger for it.
+func signOffline(t *testing.T, profile, to string, wh uint64) string {
+	m, err := client.Open(profile)
+	must(t, err)
+	defer m.Close()
+	name, err := m.Name(t.Context())
+	must(t, err)
+	offer, err := deal.ProposeOnce(t.Context(), m, m.NewKey(), deal.Terms{Seller: to, Buyer: name, AmountWh: wh, Start: delivery, End: delivery.Add(15 * time.Minute)})
+	must(t, err)
+	text, err := json.Marshal(offer)
+	must(t, err)
+	return string(text)
 }
 
 // The scenes share one cluster, and each has members of its own.
@@ -170,17 +185,23 @@ func killUnderLoad(t *testing.T, c *devnet.Cluster) {
 
 func queueThroughAnOutage(t *testing.T, c *devnet.Cluster) {
 	gateways := c.Where(devnet.Process.IsGateway)
+	maker, auction := start(t, c.ProfileDir("m7")), client.NewKey()
+	offer := maker.call(200, "POST /v1/offers", auction, terms("m6", ""))
 	must(t, c.Kill(gateways...))
-	p, maker := start(t, c.ProfileDir("m6")), start(t, c.ProfileDir("m7"))
+	maker.kill()
+	p, maker := start(t, c.ProfileDir("m6")), start(t, maker.profile)
+	if again := maker.call(200, "POST /v1/offers", auction, "\ufeff"+terms("m6", "")+"\r\n"); again != offer {
+		t.Errorf("one key gave two offers:\n%s\n%s", offer, again)
+	}
+	maker.refuses(422, "replayed", "POST /v1/offers", auction, terms("m2", ""))
 	p.call(202, "POST /v1/trades?to=m7&wait=1", "kept", "kept")
 	p.call(202, "POST /v1/trades?to=m7&wait=0", "kept", "kept")
-	p.refuses(422, "replayed", "POST /v1/trades?to=m7", "kept", "changed")
+	p.refuses(503, "unavailable", "POST /v1/trades?to=m7", "kept", "changed")
 	p.call(202, "POST /v1/trades?to=nobody&wait=0", "typo", "typo")
 	p.refuses(400, "malformed", "POST /v1/trades?to=m7&wait=0", "", "equal")
 	p.call(202, "POST /v1/trades?to=m7&wait=0", client.NewKey(), "equal")
 	p.call(202, "POST /v1/trades?to=m7&wait=0", "a second", "equal")
 	regretted := decode[agent.OutboxEntry](t, p.call(202, "POST /v1/trades?to=m7&wait=0", "regretted", "regretted"))
-	offer := maker.call(200, "POST /v1/offers", client.NewKey(), terms("m6", ""))
 	p.call(202, "POST /v1/deals?wait=0", "deal", offer)
 	p.refuses(409, "in_doubt", "DELETE /v1/outbox/"+regretted.Ticket+"?wait=0", "", "")
 	p.kill()
@@ -205,6 +226,7 @@ func queueThroughAnOutage(t *testing.T, c *devnet.Cluster) {
 			t.Errorf("these failed: %+v", failed)
 		}
 		p.call(200, "POST /v1/trades?to=m7", "kept", "kept")
+		p.refuses(422, "replayed", "POST /v1/trades?to=m7", "kept", "changed")
 		p.call(200, "POST /v1/deals", "deal", offer)
 		if got := bodiesOnLedger(t, maker.profile); !maps.Equal(got, want) {
 			t.Errorf("the ledger holds %v", got)
@@ -261,13 +283,7 @@ func TestBadRequestsAreRefusedWithNoLedger(t *testing.T) {
 	p.refuses(500, "bad_config", "GET /v1/inbox?wait=1", "", "")
 	p.refuses(422, "expired_offer", "POST /v1/offers", auction, terms("m1", `, "expires": "2020-01-01T00:00:00Z"`))
 
-	offer := p.call(200, "POST /v1/offers", auction, terms("m1", ""))
-	p.kill()
-	p = start(t, p.profile)
-	if again := p.call(200, "POST /v1/offers", auction, "\ufeff"+terms("m1", "")+"\r\n"); again != offer {
-		t.Errorf("one key gave two offers:\n%s\n%s", offer, again)
-	}
-	p.refuses(422, "replayed", "POST /v1/offers", auction, terms("m2", ""))
+	offer := signOffline(t, p.profile, "m1", 7)
 	p.refuses(422, "foreign_offer", "POST /v1/deals?wait=0", "", offer)
 	taker.refuses(422, "bad_offer", "POST /v1/deals?wait=0", "", strings.Replace(offer, `"amount_wh":7`, `"amount_wh":8`, 1))
 	if entries := append(p.outbox(), taker.outbox()...); len(entries) > 0 {

@@ -13,4 +13,4 @@ By reading, the agent would also have stopped counting it towards `max_wh_per_qu
 
 **What is left.** An old offer that was still open when the new terms were assembled cannot be told from a new one, and a watch knows only its own ledger. [The guide](../../docs/salvage.md#6-move-the-members) says so.
 
-**Test.** `TestNoOfferOfALostLedgerIsSaidToHaveLapsed`. The fix was also run once on real processes, beside a new offer that did lapse.
+**Test.** `TestAnOfferLapsesOnlyIfNothingCanHaveAcceptedIt`. The fix was also run once on real processes, beside a new offer that did lapse.

@@ -16,4 +16,4 @@
 
 **Fix.** A dated key gives the default expiry, and the nonce [takes no seed](761-an-offer-doubled-after-a-new-key.md), so a repeat is one deal with no file. A key with no time and no `expires` is [dated by the ledger](../outbox-queue.md#an-offer-whose-key-has-no-time).
 
-**Tests.** `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk`, `TestOnlyAGoodOfferWithNoTimeAtAllSavesATradeForItsDate`, `TestAnAgentSignsOneOfferForAKey` and `TestAnAgentErasesTheTermsOfAnExpiredOffer`.
+**Tests.** `TestAnAgentSignsOneOfferWithNoExpiryAfterALostDisk`, `TestOnlyAGoodOfferSavesAPledge`, `TestAnAgentSignsOneOfferForAKey` and `TestAnAgentErasesTheTermsOfAnExpiredOffer`.

@@ -1,16 +1,22 @@
 // Making and accepting offers, each once. The rules are those of "Making each act once" in docs/spec/deals.md.
 
 import type { Deadline } from "./deadline.js";
-import { FinalError } from "./errors.js";
+import type { Trade } from "./draft.js";
+import { FinalError, PendingError } from "./errors.js";
+import { askOffice, fateOf } from "./fate.js";
 import type { Headers } from "./headers.js";
 import type { Address, Keys } from "./keys.js";
-import { acceptanceOf, type Offer, offerDigest, signOffer } from "./offer.js";
+import { acceptanceIn, acceptanceOf, type Offer, offerDigest, signOffer } from "./offer.js";
+import { type Office, ranked } from "./offices.js";
 import { formatTime, keyTime, parseOrderKey } from "./orderkey.js";
 import type { Orders, Placed } from "./orders.js";
 import type { Proofs } from "./proofs.js";
+import type { Reader } from "./reading.js";
 import type { RosterView } from "./rosterview.js";
 import { checkedTerms, type Terms } from "./terms.js";
-import { checking, ensure, H, hex, SealedError, text, utf8 } from "./wire.js";
+import type { Receipt } from "./verifier.js";
+import { judge, OFFICE } from "./verdict.js";
+import { checking, ensure, equal, H, hex, SealedError, text, utf8 } from "./wire.js";
 
 /** How long an offer stays open if its maker names no expiry. */
 const DEFAULT_VALIDITY_MS = 15 * 60_000;
@@ -26,6 +32,8 @@ export interface Proposal extends Omit<Terms, "expires" | "nonce"> {
 const wholeSeconds = (ms: number) => new Date(1000 * Math.floor(ms / 1000));
 const expiryOf = (given: Date) => checking("malformed", () => wholeSeconds(given.getTime()));
 
+const isRefusal = (err: unknown) => err instanceof SealedError && ["expired_offer", "bad_offer"].includes(err.code);
+
 export class Deals {
   constructor(
     private readonly keys: Keys,
@@ -33,6 +41,8 @@ export class Deals {
     private readonly rosters: RosterView,
     private readonly headers: Headers,
     private readonly orders: Orders,
+    private readonly reader: Reader,
+    private readonly offices: () => Office[] = () => [],
   ) {}
 
   async propose({ key, expires, ...chosen }: Proposal, rest: Deadline): Promise<Offer> {
@@ -87,15 +97,75 @@ export class Deals {
     const key = given ?? ownKey;
     // A caller with no key, here or in Go, has accepted under the offer's own. A dated key is spared that look-up until it would be refused.
     const earlier = key !== ownKey && parseOrderKey(key).ripensMs === undefined && (await this.#acceptedWithNoKey(offer, rest));
-    if (earlier) return earlier;
+    if (earlier) return this.#adopt(offer, key, earlier, rest);
     try {
-      return await this.#place(offer, key, rest);
+      return await this.#place(offer, key, rest, (to) => this.#check(offer, to, rest));
     } catch (err) {
-      const refused = err instanceof SealedError && ["expired_offer", "bad_offer"].includes(err.code);
-      const timely = refused && (await this.#acceptedWithNoKey(offer, rest));
-      if (timely) return timely;
-      throw err;
+      if (!isRefusal(err)) throw err;
+      const first = (await this.#acceptedWithNoKey(offer, rest).catch(() => undefined)) ?? (await this.#acceptedElsewhere(offer, rest));
+      if (!first) throw err;
+      return key === ownKey ? first : this.#adopt(offer, key, first, rest);
     }
+  }
+
+  /**
+   * Answers with the receipt of another key's acceptance. It first saves the offer under the caller's key too, late or not.
+   * That adds nothing to the deal, but a key that was told of success and stayed empty could accept a second offer.
+   */
+  async #adopt(offer: Offer, key: string, earlier: Placed, rest: Deadline): Promise<Placed> {
+    try {
+      const own = await this.#place(offer, key, rest);
+      return own.position < earlier.position ? own : earlier;
+    } catch (err) {
+      if (isRefusal(err)) return earlier;
+      if (err instanceof PendingError || (err as SealedError).code !== "unknown_member") throw err;
+      throw new FinalError("replayed", "that accepted the offer before, under another key, and counts once", earlier); // the maker has left
+    }
+  }
+
+  /** An offer can be accepted under any number of keys, and only an office knows of them all. It throws unknown_fate if none can say. */
+  async #acceptedElsewhere(offer: Offer, rest: Deadline): Promise<Placed | undefined> {
+    let failure: unknown = "the member knows of no office; give it the option offices";
+    try {
+      const offices = ranked(this.offices(), offer.taker);
+      for (const [place, office] of offices.entries()) {
+        const answer = await this.#ask(office, offer, rest, offices.length - place).catch((err) => void (failure = err));
+        if (answer) return answer.first;
+      }
+    } catch (err) {
+      failure = err;
+    }
+    const why = failure instanceof Error ? failure.message : failure;
+    throw new SealedError(
+      "unknown_fate",
+      `this request cannot accept the offer any more, but it is not known whether another has (${why}); ` +
+        "repeat it, and do not trade that energy again meanwhile",
+    );
+  }
+
+  async #ask(office: Office, offer: Offer, rest: Deadline, untried: number): Promise<{ first?: Placed }> {
+    const tip = await this.headers.prove(rest);
+    const owner = (await this.rosters.atTip(tip.roster, rest)).address(office.member ?? OFFICE, tip.roster.number);
+    const question = { ledger: offer.ledger, through: tip.first + tip.trades - 1, deal: offer.deal };
+    const word = await askOffice(office, { own: this.keys, office: owner.sign }, question, rest, untried);
+    const named = offer.kind === "deal" ? word.acceptance : word.ending;
+    if (named) {
+      const saved = await this.reader.read(named, rest());
+      const verdict = judge(saved, await this.rosters.covering(saved.roster, rest));
+      if (verdict.kind === offer.kind && this.#accepts(offer, saved)) return { first: { ...saved.receipt, repeated: true } };
+      // A deal may also end by another cancellation, or by a void.
+      ensure(offer.kind === "cancel", "bad_inbox", "the office names a trade that does not accept this offer");
+    }
+    const deadlineMs = offer.deadline.getTime(); // the offer is past accepting, so only what has happened counts
+    const fate = fateOf({ deadlineMs, readUntilMs: deadlineMs, ofThisLedger: true, ...word });
+    ensure(fate !== "unknown", "written_off", "the office lacks trades, and one of them may have accepted it; ask the other party");
+    return {};
+  }
+
+  /** Reports whether a trade accepts an offer, whichever key of its maker has signed that. */
+  #accepts(offer: Offer, trade: Trade): boolean {
+    const acceptance = acceptanceIn(trade, this.proofs.verifier.ledger);
+    return !!acceptance?.signed && equal(acceptance.digest, offerDigest(offer));
   }
 
   /** Returns the key under which a caller that has none accepts an offer, as the maker signed it with one signing key. */
@@ -103,16 +173,23 @@ export class Deals {
     return `${this.orders.keyMark}sealed/accept/${hex(offerDigest(offer))}/${signingKey}`;
   }
 
-  async #place(offer: Offer, key: string, rest: Deadline): Promise<Placed> {
-    const check = async (to: Address) => {
-      await this.#ensureOpen(offer, "a new offer is needed", rest);
-      ensure(
-        hex(to.sign) === offer.key,
-        "bad_offer",
-        `the offer is not signed with the key that ${offer.maker} holds now; ask for a new one`,
-      );
+  async #check(offer: Offer, to: Address, rest: Deadline) {
+    await this.#ensureOpen(offer, "a new offer is needed", rest);
+    ensure(
+      hex(to.sign) === offer.key,
+      "bad_offer",
+      `the offer is not signed with the key that ${offer.maker} holds now; ask for a new one`,
+    );
+  }
+
+  async #place(offer: Offer, key: string, rest: Deadline, check?: (to: Address) => Promise<void>): Promise<Placed> {
+    const is = (trade: Trade, receipt: Receipt) => {
+      const acceptance = acceptanceIn(trade, this.proofs.verifier.ledger);
+      if (!acceptance || !equal(acceptance.digest, offerDigest(offer))) return false;
+      if (acceptance.signed) return true;
+      throw new FinalError("bad_offer", "that counts for nothing, since its maker's key had been replaced; ask for a new offer", receipt);
     };
-    const receipt = await this.orders.place({ key, to: offer.maker, body: acceptanceOf(offer), check }, rest);
+    const receipt = await this.orders.place({ key, to: offer.maker, body: acceptanceOf(offer), check, is }, rest);
     if (receipt.time < offer.deadline) return receipt;
     throw new FinalError(
       "expired_offer",

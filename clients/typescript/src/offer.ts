@@ -5,7 +5,7 @@ import { verify } from "./group.js";
 import { digits, integer, object, omitted, parseStrictly, type Shape, string } from "./json.js";
 import type { Keys } from "./keys.js";
 import { formatTime } from "./orderkey.js";
-import { checkedTerms, dealId, encodeBody, otherParty, type Terms } from "./terms.js";
+import { checkedTerms, claimsDeal, dealId, decodeBody, encodeBody, otherParty, type Terms } from "./terms.js";
 import { base64, type Bytes, checking, ensure, H, hex, u64, unbase64, unhex } from "./wire.js";
 
 /**
@@ -41,6 +41,15 @@ export const offerDigest = ({ kind, deal, deadline }: Pick<Offer, "kind" | "deal
 /** Returns what the taker saves, with the maker as the counterparty, to accept an offer. */
 export const acceptanceOf = ({ kind, terms, deadline, signature }: Offer): Bytes =>
   encodeBody({ kind, terms, cancelBy: deadline, signature: unhex(signature) });
+
+/** Returns the offer that a trade accepts, in time or not, and whether its counterparty has signed that. */
+export function acceptanceIn({ body, to }: { body: Bytes; to: { sign: Bytes } }, ledger: Bytes) {
+  const read = claimsDeal(body) && decodeBody(body);
+  if (!read || (read.kind !== "deal" && read.kind !== "cancel")) return undefined;
+  const deadline = read.kind === "cancel" ? read.cancelBy : read.terms.expires;
+  const digest = offerDigest({ kind: read.kind, deal: dealId(ledger, read.terms), deadline });
+  return { digest, deadline, signed: verify(to.sign, digest, read.signature) };
+}
 
 /** Checks all but the signature, which sign gives. */
 function assemble({ kind, ledger, deadline, maker, ...rest }: Unsigned, key: string, sign: (digest: Bytes) => string): Offer {

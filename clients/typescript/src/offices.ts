@@ -34,6 +34,13 @@ const LASTING = ["bad_inbox", "expired_cursor", "unknown_member", "bad_config", 
 /** Returns the time over which so many members spread something that all of them would do at once. */
 export const spreadOf = (members: number) => Math.min(Math.max((1000 * members) / REDIAL_RATE, MIN_SPREAD_MS), MAX_SPREAD_MS);
 
+/** Offices of one priority are ordered by a hash with the member's name, so that members spread evenly over them. */
+export function ranked(offices: Office[], name: string): Office[] {
+  const weight = ({ address }: Office) => hex(sha256(utf8(`${name}\0${address}`)));
+  const byRank = (a: Office, b: Office) => (a.priority ?? 0) - (b.priority ?? 0) || (weight(a) < weight(b) ? -1 : 1);
+  return offices.map((office) => ({ ...office })).sort(byRank);
+}
+
 /** Goes round all the offices before it waits again. */
 export class Rotation {
   readonly #ranked: Office[];
@@ -46,11 +53,8 @@ export class Rotation {
   #vainMoves = 0;
   readonly #lasting = new Map<Office, SealedError>();
 
-  /** Offices of one priority are ordered by a hash with the member's name, so that members spread evenly over them. */
   constructor(offices: Office[], name: string) {
-    const weight = ({ address }: Office) => hex(sha256(utf8(`${name}\0${address}`)));
-    const byRank = (a: Office, b: Office) => (a.priority ?? 0) - (b.priority ?? 0) || (weight(a) < weight(b) ? -1 : 1);
-    this.#order = this.#ranked = offices.map((office) => ({ ...office })).sort(byRank);
+    this.#order = this.#ranked = ranked(offices, name);
     this.#untried = offices.length - 1;
   }
 

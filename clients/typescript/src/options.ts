@@ -2,6 +2,7 @@
 
 import type { Route } from "./gateway.js";
 import type { Listing } from "./genesis.js";
+import type { Office } from "./offices.js";
 import type { Bytes } from "./wire.js";
 
 export interface Options {
@@ -19,6 +20,11 @@ export interface Options {
    * places no order without it. It is called for each order, and must return the same array while the file is the same.
    */
   oldReferences?: () => Bytes | undefined;
+  /**
+   * Returns the offices that are asked whether an offer was accepted under another key, before accept calls it expired.
+   * With none, that error is unknown_fate. openProfile sets it.
+   */
+  offices?: () => Office[];
   /** The text of genesis.json, from a source that you trust. */
   genesis: string;
   /** The text of roster.json, which gives names, and the gateways if they have changed since genesis. */

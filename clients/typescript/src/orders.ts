@@ -9,6 +9,7 @@ import { FinalError, oldLedger } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { Headers } from "./headers.js";
 import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
+import { acceptanceIn } from "./offer.js";
 import { OldReferences } from "./oldrefs.js";
 import type { Options } from "./options.js";
 import { KEY_LEAD_MS, type OrderKey, parseOrderKey } from "./orderkey.js";
@@ -37,6 +38,10 @@ export type Placed = Receipt & { readonly repeated: boolean };
 type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefined }) & {
     /** May refuse a new draft, by the counterparty's address. The refusal is thrown only once the key's slot has then been found empty. */
     check?: (to: Address) => Promise<void>;
+    /** Has an empty slot throw UNSAVED, whether or not a draft could be made. */
+    asking?: boolean;
+    /** Knows a trade for this order though its body differs, as when a maker has signed one offer with two keys. */
+    is?: (trade: Trade, receipt: Receipt) => boolean;
   };
 
 /** Ends the search of Orders.outcome, in place of a draft. */
@@ -122,8 +127,8 @@ export class Orders {
   }
 
   /** Answers as place does for a key that has a trade, and returns nothing for one that provably has none. It saves nothing. */
-  outcome(order: Order, rest: Deadline): Promise<Placed | undefined> {
-    const seeking = this.place({ ...order, check: () => Promise.reject(UNSAVED) }, rest);
+  outcome(order: Intent<string>, rest: Deadline): Promise<Placed | undefined> {
+    const seeking = this.place({ ...order, asking: true }, rest);
     return seeking.catch((err) => (err === UNSAVED ? undefined : Promise.reject(err)));
   }
 
@@ -224,6 +229,7 @@ export class Orders {
     if (saved) return this.#judgeSlot(order, keys, saved, rest);
     let draft: Draft;
     try {
+      if (order.asking) throw UNSAVED;
       draft = this.#draft(order, footing);
       await order.check?.(draft.to);
     } catch (refusal) {
@@ -295,8 +301,10 @@ export class Orders {
     const verdict = inForce.number > 0 && (await this.rosters.covering(inForce, rest)).verdict({ ...trade, roster: inForce });
     if (typeof verdict !== "object" || !equal(trade.author, address.sign)) throw ended(receipt);
     if (!receipt.repeated && order.to !== undefined) return receipt;
+    const acceptance = order.to === undefined && acceptanceIn(trade, this.proofs.verifier.ledger);
+    if (acceptance && (!acceptance.signed || receipt.time >= acceptance.deadline)) throw ended(receipt); // so the withdrawal has its way
     const sameParty = order.to !== undefined && (await this.#nameOf(order.to, rest)) === verdict.to;
-    if (sameParty && equal(bodyOf(order, address, trade.to), trade.body)) return receipt;
+    if (sameParty && (order.is?.(trade, receipt) || equal(bodyOf(order, address, trade.to), trade.body))) return receipt;
     throw new FinalError("replayed", "that binds, with another counterparty or body; a new order needs a new key", receipt);
   }
 

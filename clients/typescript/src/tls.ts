@@ -129,6 +129,9 @@ function readServerHello(d: Decoder): Bytes {
   return share.subarray(4);
 }
 
+/** The protocol of an office's calls, which it serves without naming it. */
+export const HTTP = "http/1.1";
+
 /** Returns a pipe to the holder of a key, which has learned the member's. The member shows its key only once the other has proven its own. */
 export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolName: string): Promise<Pipe> {
   const bounded = (length: number, most: number) => (holds(length <= most, "a record or a message is too long"), length);
@@ -169,7 +172,8 @@ export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolNa
   holds(equal(scheme, ED25519) && signature.length === 64 && verify(serverKey, signed, signature), "the other end lacks the office's key");
   const due = finished(theirs, soFar());
   holds(equal(await expect(Message.Finished), due), "the handshake has been altered");
-  ensure(equal(agreed(Extension.Protocols), protocol), "unavailable", "the office is of a release that serves no watch; have it upgraded");
+  const served = protocolName === HTTP || equal(agreed(Extension.Protocols), protocol);
+  ensure(served, "unavailable", "the office is of a release that serves no watch; have it upgraded");
 
   const master = nextStage(handshake, ZEROS);
   const [out, incoming] = ["c ap traffic", "s ap traffic"].map((label) => new Protection(derive(master, label, soFar())));

@@ -2,6 +2,7 @@
 
 import { deadlineOf } from "./deadline.js";
 import { Expected } from "./expected.js";
+import { fateOf } from "./fate.js";
 import { PONG_TIMEOUT_MS } from "./frames.js";
 import type { Offer } from "./offer.js";
 import { type Office, type Parting, Rotation, spreadOf } from "./offices.js";
@@ -40,7 +41,7 @@ export interface News {
   /** The address of the office that gave the news, or has failed. */
   office: string;
   /** Reports whether an offer can no longer be accepted, and any acceptance of it has been given by now. See Watch.expect. */
-  lapsed(offer: Pick<Offer, "deadline">): boolean;
+  lapsed(offer: Pick<Offer, "deadline"> & Partial<Pick<Offer, "ledger">>): boolean;
 }
 
 const behind = () => new SealedError("unavailable", "the office is behind the ledger");
@@ -136,7 +137,9 @@ export class Watch implements AsyncIterable<News> {
   #news({ address }: Office, { items, gap }: Burst, current: boolean, outage?: SealedError): News {
     const { progress, reader } = this.#following;
     const [cursor, { timeMs }] = [progress.cursor(reader.chain.trusted), progress];
-    const lapsed = ({ deadline }: Pick<Offer, "deadline">) => timeMs >= deadline.getTime();
+    const own = hex(this.member.proofs.verifier.ledger);
+    const lapsed: News["lapsed"] = ({ deadline, ledger = own }) =>
+      fateOf({ deadlineMs: deadline.getTime(), readUntilMs: timeMs, ofThisLedger: ledger === own }) === "lapsed";
     return { items: linked(items), gap, cursor, time: new Date(timeMs), current, outage, office: address, lapsed };
   }
 }

@@ -97,7 +97,7 @@ var orderBugs = []orderBug{
 		{cardsFile, "retiredAt = start.Time()", "retiredAt = slices.MaxFunc([]time.Time{start.Time(), blockTime(b.header)}, time.Time.Compare)"},
 	}},
 	{"unknown_member is final", []edit{
-		{"client/order.go", "[]Code{code.Replayed,", "[]Code{code.UnknownMember, code.Replayed,"},
+		{"client/order.go", "code.Of(err).Final()", "(code.Of(err).Final() || code.Of(err) == code.UnknownMember)"},
 	}},
 	{"a trade that is written off ends its key", []edit{
 		{ruleFile, "case errors.Is(f.unread, code.WrittenOff):", "case false:"},

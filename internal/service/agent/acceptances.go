@@ -23,7 +23,7 @@ type acceptor struct {
 	Under string `json:"under,omitempty"` // the order's; empty in the records of earlier builds, which used the offer's reference
 }
 
-var errBeingAccepted = client.ErrReplayed.Errorf("another request is accepting this offer, which counts once; repeat that one for the outcome")
+var errBeingAccepted = client.ErrUnavailable.Errorf("another request is accepting this offer, which counts once, and the ledger has not answered it yet; repeat either for the outcome")
 
 // accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
 func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
@@ -32,7 +32,7 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := offer.Request(a.member, in.Key)
+	request, err := offer.Request(a.member, "") // claim checks the key, which an earlier build may have taken though it is invalid now
 	if err != nil {
 		return nil, err
 	}
@@ -57,9 +57,12 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 // placePlainAcceptance holds a trade whose body accepts a deal to the limits, since it binds the member whichever operation saves it.
 // The member's side goes by its own name, because the request may name any counterparty.
 func (a *Agent) placePlainAcceptance(ctx context.Context, id deal.ID, terms *deal.Terms, r client.Request, until time.Time) (*outcome, error) {
-	name, err := a.member.Name(ctx)
+	before := a.Roster()
+	naming, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	name, err := a.member.Name(naming)
 	if err != nil {
-		return nil, err
+		return nil, a.unlessAwaitingDecree(before, err)
 	}
 	offer := &deal.Offer{Kind: deal.KindDeal, Deal: id, Terms: *terms, Maker: terms.Seller}
 	if name == terms.Seller {
@@ -77,7 +80,7 @@ func (a *Agent) placeWithinLimits(ctx context.Context, offer *deal.Offer, r clie
 }
 
 // claim returns the key under which a caller's acceptance is saved, unless another request has accepted the offer or is doing so.
-func (a *Agent) claim(ctx context.Context, r client.Request, key string) (under string, _ error) {
+func (a *Agent) claim(ctx context.Context, r client.Request, key string) (under string, err error) {
 	name := answerName("acceptor", r.Offer.Reference)
 	var first acceptor
 	claimed := a.answers.read(name, &first) == nil // a record that is damaged counts as lost
@@ -86,23 +89,46 @@ func (a *Agent) claim(ctx context.Context, r client.Request, key string) (under 
 	if claimed && bareOf(first.Key) == key {
 		return earlier.Reference, nil
 	}
-	if claimed {
-		if err := a.checkLapsed(ctx, earlier); err != nil {
+	if key != "" {
+		if r.Reference, err = client.BareKey(key); err != nil {
 			return "", err
+		}
+	}
+	if claimed {
+		if refusal := a.checkUnaccepted(ctx, earlier); refusal != nil {
+			return r.Reference, a.unlessSaved(ctx, r, refusal)
 		}
 	}
 	if err := a.checkEarlierUse(ctx, r, key); err != nil {
 		return "", err
 	}
-	if _, dated, _ := client.KeyTime(key); !dated {
+	if _, dated, _ := client.KeyTime(key); dated {
+		return r.Reference, nil
+	}
+	if _, taken := a.waiting(ctx, r.Reference); !taken || a.acceptanceWaits(ctx, r) { // or else the outbox refuses this request
 		_ = a.answers.replace(name, acceptor{Key: key, Under: r.Reference}) // the outbox reports a disk that takes nothing
 	}
 	return r.Reference, nil
 }
 
-// checkLapsed refuses an offer if its earlier acceptance waits in the outbox, or has taken effect.
-func (a *Agent) checkLapsed(ctx context.Context, earlier client.Request) error {
-	if a.waits(ctx, earlier.Reference) {
+// unlessSaved returns a refusal only if the request's key has no trade, since that trade is the answer otherwise.
+func (a *Agent) unlessSaved(ctx context.Context, r client.Request, refusal error) error {
+	if errors.Is(refusal, client.ErrUnavailable) { // which claims nothing
+		return refusal
+	}
+	receipt, err := a.lookUpRequest(ctx, r)
+	switch {
+	case receipt != nil:
+		return nil
+	case errors.Is(err, client.ErrUnknownID), client.IsRefusal(err):
+		return refusal
+	}
+	return err
+}
+
+// checkUnaccepted refuses an offer if its earlier acceptance waits in the outbox, or has taken effect.
+func (a *Agent) checkUnaccepted(ctx context.Context, earlier client.Request) error {
+	if a.acceptanceWaits(ctx, earlier) {
 		return errBeingAccepted
 	}
 	receipt, err := a.lookUpRequest(ctx, earlier)
@@ -121,8 +147,8 @@ func (a *Agent) checkEarlierUse(ctx context.Context, r client.Request, key strin
 	if _, err := a.answers.find("accept", key, &used); err != nil || used.Reference == "" || used.Reference == r.Offer.Reference {
 		return nil
 	}
-	if a.waits(ctx, used.Reference) {
-		return errKeyTaken(key)
+	if _, waits := a.waiting(ctx, used.Reference); waits {
+		return client.ErrUnavailable.Errorf("the acceptance of another offer waits under the Idempotency-Key %q; repeat this request for the answer", key)
 	}
 	r.Reference = used.Reference
 	receipt, err := a.lookUpRequest(ctx, r)
@@ -139,11 +165,6 @@ func (a *Agent) checkEarlierUse(ctx context.Context, r client.Request, key strin
 func (a *Agent) acceptanceWaits(ctx context.Context, r client.Request) bool {
 	entry, waits := a.waiting(ctx, r.Reference)
 	return waits && entry.Offer != nil && r.Offer != nil && entry.Offer.Reference == r.Offer.Reference
-}
-
-func (a *Agent) waits(ctx context.Context, key string) bool {
-	_, waits := a.waiting(ctx, key)
-	return waits
 }
 
 func (a *Agent) waiting(ctx context.Context, key string) (client.Queued, bool) {

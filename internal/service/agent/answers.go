@@ -14,10 +14,11 @@ import (
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// answers remembers the offer that each Idempotency-Key got. An offer is on no ledger, so only its file can refuse other terms under its key.
+// answers remembers the offer that each Idempotency-Key got. A repeat then needs no ledger, which has only a pledge of the offer.
 type answers struct {
 	records
 	signing namedLocks // by a bare key
+	noting  sync.Once  // see noteEarlierOffers
 }
 
 // An answer is what the first request under a key asked for, and the offer that it got, if any.
@@ -91,7 +92,10 @@ func (s *answers) once(o offering) (*deal.Offer, error) {
 // withTerms returns an answer's offer if its signature is of these terms, however the request has spelled them.
 func (a answer) withTerms(terms deal.Terms, o offering) (*deal.Offer, error) {
 	offer := *a.Offer
-	terms.Nonce, terms.Expires, terms.Start, terms.End = offer.Nonce, offer.Expires, terms.Start.UTC(), terms.End.UTC()
+	terms.Start, terms.End = terms.Start.UTC(), terms.End.UTC()
+	if offer.Kind == deal.KindDeal { // the terms of a cancellation have both, and only those tell two equal deals apart
+		terms.Nonce, terms.Expires = offer.Nonce, offer.Expires
+	}
 	offer.Terms = terms
 	if _, err := offer.Body(); err != nil || !o.expires.IsZero() && o.expires.Unix() != offer.Deadline().Unix() {
 		return nil, errKeyTaken(o.key)

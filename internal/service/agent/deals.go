@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -32,7 +34,7 @@ type Proposal struct {
 	Price    *int64    `json:"price_millionths_per_kwh" nullable:"false" doc:"Below zero the seller pays."`
 	Start    time.Time `json:"start" doc:"Of delivery. All times are in whole seconds."`
 	End      time.Time `json:"end"`
-	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key. For any other key the ledger is asked for that time, which saves a trade that binds nobody."`
+	Expires  time.Time `json:"expires,omitzero" doc:"The offer cannot be withdrawn before. The default is 15 minutes after the time of a dated key. For any other key it counts from when the ledger first had the key."`
 	Note     string    `json:"note,omitempty"`
 }
 
@@ -57,47 +59,91 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	offer, err := a.answers.once(offering{
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
 		terms: func() (deal.Terms, error) { return terms, nil },
-		sign: func(terms deal.Terms) (*deal.Offer, error) {
-			offer, err := a.propose(ctx, in.Key, terms)
-			if err != nil {
-				return nil, err
-			}
-			return offer, a.commit(ctx, offer, true)
-		},
+		sign:  func(terms deal.Terms) (*deal.Offer, error) { return a.propose(ctx, in.Key, terms) },
 	})
-	return &reply[*deal.Offer]{offer}, err
+	if err != nil {
+		return nil, err
+	}
+	return &reply[*deal.Offer]{offer}, a.signAnew(offer)
 }
 
-// propose is deal.ProposeOnce, but has the ledger date a key with no time if the terms name no expiry. It ends a key that
-// follows from the caller's. The block of that trade has the same time for every copy of the profile, for ever.
+// signAnew gives a stored offer the signature of the member's present key, which keeps its deal's ID. Nobody can accept one of a retired key.
+func (a *Agent) signAnew(offer *deal.Offer) error {
+	if offer.Key == a.member.Address().Sign || offer.Ledger != a.member.Ledger().ID() {
+		return nil
+	}
+	return offer.Sign(a.member.Keys())
+}
+
+// propose is deal.ProposeOnce within the limits. It gives the offer out only once the ledger has the key's pledge of
+// these terms, so that no copy of the profile signs others under it, whatever becomes of this one's files.
 func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*deal.Offer, error) {
 	key, err := client.BareKey(key)
 	if err != nil {
 		return nil, err
 	}
-	if _, dated, _ := client.KeyTime(key); dated || !terms.Expires.IsZero() { // BareKey has checked it
-		return deal.ProposeOnce(ctx, a.member, key, terms)
-	}
-	// Wrong terms must not start the offer's time. This trial is shown to nobody.
-	trial := terms
-	now, _ := a.member.Clock()
-	trial.Expires = now.Add(deal.DefaultValidity)
-	if _, err := deal.Propose(ctx, a.member, trial); err != nil {
+	terms.Expires, err = deal.ExpiryUnder(a.member, key, terms.Expires)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := a.checkLimits(&trial, true); err != nil {
+	// With neither a dated key nor an expiry, the pledge's block dates the offer. Until then a trial that nobody sees
+	// stands for it, so that a request which is refused does not use up its key.
+	trial, isTrial := terms, terms.Expires.IsZero()
+	if isTrial {
+		now, _ := a.member.Clock()
+		trial.Expires = now.Add(deal.DefaultValidity)
+	}
+	offer, err := deal.ProposeOnce(ctx, a.member, key, trial)
+	if err != nil {
 		return nil, err
 	}
+	counted := a.commitments.has(offer.Deal)
+	if err := a.commit(ctx, offer, true); err != nil {
+		return nil, err
+	}
+	made, err := a.pledge(ctx, key, terms)
+	if !counted && (err != nil || isTrial) {
+		a.commitments.release(offer.Deal)
+	}
+	if err == nil && isTrial {
+		terms.Expires = made.Add(deal.DefaultValidity)
+		offer, err = deal.ProposeOnce(ctx, a.member, key, terms)
+	}
+	if err == nil && isTrial {
+		err = a.commit(ctx, offer, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_ = a.answers.note(offer, made) // see note
+	return offer, nil
+}
+
+// pledge ties a bare key to some terms on the ledger. It returns a time before which
+// no offer was made under the key, which is the same for every copy of the profile.
+func (a *Agent) pledge(ctx context.Context, key string, terms deal.Terms) (made time.Time, _ error) {
+	under := reservedKeys + "offer/" + key
+	keyTime, dated, _ := client.KeyTime(key) // BareKey has checked it
+	if dated {                               // the pledge's key is dated too, which costs the ledger less
+		date, rest, _ := strings.Cut(key, "/")
+		under = date + "/" + reservedKeys + "offer/" + rest
+	}
+	content := mustMarshal([]any{terms.Seller, terms.Buyer, terms.Price, terms.AmountWh, terms.Start.Unix(), terms.End.Unix(), terms.Expires.Unix(), terms.Note})
+	leavePlaces(ctx) // an outage must not keep trades out of the outbox
 	var receipt *client.Receipt
-	err = a.upgrader.around(ctx, func() (err error) {
-		receipt, err = a.member.Withdraw(ctx, reservedKeys+"offer/"+key)
+	err := a.upgrader.around(ctx, func() (err error) {
+		receipt, err = a.member.Pledge(ctx, under, content)
 		return err
 	})
-	if receipt == nil { // with a receipt, any trade dates the key
-		return nil, fmt.Errorf("%w; only the ledger can date this offer, since it has neither a dated key nor an expiry", err)
+	switch {
+	case errors.Is(err, client.ErrReplayed):
+		return made, errKeyTaken(key)
+	case err != nil:
+		return made, fmt.Errorf("%w; the ledger must tie the key to these terms before the offer is given out", err)
+	case dated && keyTime.Before(receipt.Time): // the command or an earlier build may have made the offer with no pledge
+		return keyTime, nil
 	}
-	terms.Expires = receipt.Time.Add(deal.DefaultValidity)
-	return deal.ProposeOnce(ctx, a.member, key, terms)
+	return receipt.Time, nil
 }
 
 // cancelBy returns the expiry of a new offer to cancel, or zero for the default. A second such offer doubles nothing, so any key will do.
@@ -171,5 +217,8 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 			return offer, a.checkCancellation(offer)
 		},
 	})
-	return &reply[*deal.Offer]{offer}, err
+	if err != nil {
+		return nil, err
+	}
+	return &reply[*deal.Offer]{offer}, a.signAnew(offer)
 }

@@ -60,21 +60,28 @@ type fateInput struct {
 
 // A Fate is what has become of an offer.
 type Fate struct {
-	State   office.State `json:"state" enum:"open,accepted,lapsed,ended,unknown" doc:"An ended offer was accepted, and its deal was then cancelled or voided. Lapsed and ended are final. An unknown offer expired while an earlier ledger ran, which may have accepted it."`
+	State   office.State `json:"state" enum:"open,accepted,lapsed,ended,unknown" doc:"The deal of an ended offer was cancelled or voided, before or after it was accepted. Lapsed and ended are final. An unknown offer may have been accepted by a trade that is written off or unreadable, or on an earlier ledger."`
 	Expires time.Time    `json:"expires"`
 	Trade   *office.Item `json:"trade,omitempty" doc:"The one that accepted it, as the inbox has it."`
 }
 
 func (a *Agent) fate(ctx context.Context, in *fateInput) (*reply[Fate], error) {
-	fate := Fate{Expires: in.Deal.Expires()}
+	offered := a.answers.offered(in.Deal)
+	fate := Fate{Expires: offered.Deadline}
 	err := a.withOffice(ctx, func(o *office.Client) error {
-		fates, err := o.Fates(ctx, office.Offered{Deal: in.Deal, Deadline: fate.Expires})
+		fates, err := o.Fates(ctx, offered)
 		if err != nil {
 			return err
 		}
 		fate.State = fates[0].State
-		if fate.State == office.OfferAccepted || fate.State == office.OfferEnded {
-			fate.Trade, err = proveAcceptance(ctx, o, in.Deal, fates[0].Entry)
+		if fates[0].Entry.Position == 0 {
+			// Fetch begins with a proof of the tip, so a gateway sees the same calls whether or not there is a trade.
+			_, err = a.member.End(ctx)
+			return err
+		}
+		fate.Trade, err = proveAcceptance(ctx, o, in.Deal, fates[0].Entry)
+		if err == nil && fate.Trade.Kind == office.KindUnreadable { // it may be anybody's trade
+			fate.State = office.OfferUnknown
 		}
 		return err
 	})

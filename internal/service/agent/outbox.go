@@ -143,7 +143,7 @@ func (a *Agent) removeFailed(ctx context.Context, entry client.Queued) error {
 	if keyBinds || entry.Withdrawal && entry.Failure.Code != client.ErrEnded {
 		return notWithdrawn(a.describe(entry).Error)
 	}
-	if slices.Contains([]client.Code{client.ErrLostKey, client.ErrDamaged, client.ErrWrittenOff}, entry.Failure.Code) {
+	if !entry.Failure.Code.ShowsUnsaved() {
 		p := a.describe(entry).Error
 		p.Message = "the entry is removed, but its order may be saved: " + p.Message
 		return p

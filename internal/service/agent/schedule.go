@@ -210,5 +210,5 @@ func (q *queue) noteSetback(j *job, setback error) {
 
 // blocks reports whether an error says that the profile can save nothing until somebody mends it.
 func blocks(err error) bool {
-	return slices.Contains([]client.Code{client.ErrBadConfig, client.ErrDamaged, client.ErrNeedsUpgrade, client.ErrTooOld}, client.CodeOf(err))
+	return client.CodeOf(err).Blocks()
 }

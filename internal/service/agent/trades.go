@@ -91,6 +91,7 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 	if err := a.checkBlockage(ctx, r); err != nil {
 		return nil, err
 	}
+	sentByAnother := false // the entry that this request has queued
 	for {
 		entry, err := a.add(ctx, r)
 		behindWithdrawal := err != nil && entry.Withdrawal
@@ -104,21 +105,24 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		case result == nil:
 			return a.stillQueued(entry)
 		case behindWithdrawal || errors.Is(result.err, client.ErrNotQueued):
+			sentByAnother = sentByAnother || !behindWithdrawal
 			continue // only the ledger can say what has become of the key
 		case result.err != nil:
 			a.discard(ctx, entry.Key)
 		}
 		answer := *result
-		answer.repeated = answer.repeated && (!answer.retried || a.savedBefore(answer.receipt, began))
+		answer.repeated = answer.repeated && a.savedBefore(answer.receipt, began, answer.retried || sentByAnother)
 		return outcomeOf(answer)
 	}
 }
 
-// savedBefore reports whether a trade's block is clearly older than a moment of this machine's clock.
-func (a *Agent) savedBefore(receipt *client.Receipt, moment time.Time) bool {
+// savedBefore reports whether a trade that an attempt has found is older than a request, which began at a moment of this machine's clock.
+// If the clocks are too close to tell, it is older unless an earlier attempt or another process may have made it from that request.
+func (a *Agent) savedBefore(receipt *client.Receipt, began time.Time, mayBeOwn bool) bool {
 	const slack = 2 * time.Second // between the clocks
 	now, _ := a.member.Clock()
-	return now.Sub(receipt.Time) > time.Since(moment)+slack
+	lead := now.Sub(receipt.Time) - time.Since(began)
+	return lead > slack || lead >= -slack && !mayBeOwn
 }
 
 func (a *Agent) add(ctx context.Context, r client.Request) (client.Queued, error) {
