@@ -2,6 +2,7 @@ package mend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -20,6 +21,9 @@ const (
 	maxRecord = 4 << 20 // is more than any block or manifest takes
 	maxCopies = 64
 
+	// leastLikeness lets in a copy that is badly damaged. Two small blocks of one epoch can be more alike than that.
+	leastLikeness = 1.0 / 3
+
 	heightSize = 8 // of the key that begins a block's payload
 	probeSize  = 8 // so many bytes of a hash or a signature occur nowhere else by chance
 	probes     = 64
@@ -27,8 +31,9 @@ const (
 
 // A remnant is one copy of a block or manifest, from the first byte of its encoding on.
 type remnant struct {
-	data   []byte // may end early, or go on into the next records
-	length int    // by the record's header, or 0 if that is unknown
+	data     []byte  // may end early, or go on into the next records
+	length   int     // by the record's header, or 0 if that is unknown
+	likeness float64 // 1 if it was found by its key or a hash, and otherwise less: see likeness
 }
 
 // remains are the parts of some logs in which lacking records may be found.
@@ -47,7 +52,7 @@ func gather(ctx context.Context, fsys disk.FS, histories []string, sought []Reco
 	keepIfWanted := func(_ segment.Place, kind segment.Kind, payload []byte) error {
 		size := min(keySizes[kind], len(payload))
 		if key := string(payload[:size]); wanted[key] && len(r.intact[key]) < maxCopies {
-			r.intact[key] = append(r.intact[key], remnant{slices.Clone(payload[size:]), len(payload) - size})
+			r.intact[key] = append(r.intact[key], remnant{slices.Clone(payload[size:]), len(payload) - size, 1})
 		}
 		return ctx.Err()
 	}
@@ -70,10 +75,11 @@ func (r *remains) ofManifest(id batch.ID) []remnant {
 type spot struct{ stretch, offset int }
 
 // copies returns what is left of a record whose payload begins with key, and has a known hash at an offset.
-// A copy that has lost its beginning is found by the bytes that it shares with another.
+// A copy that has lost its beginning is found by the bytes that it shares with another, and so may
+// be of another record. The likeliest come first.
 func (r *remains) copies(kind segment.Kind, key, hash []byte, hashAt int) []remnant {
 	found, taken := slices.Clone(r.intact[string(key)]), make(map[spot]bool)
-	search := func(probe []byte, at int, fits func(segment.Kind, remnant) bool) {
+	search := func(probe []byte, at int, judge func(segment.Kind, remnant) (likeness float64)) {
 		for s := range r.spots(probe, at) {
 			stretch := r.stretches[s.stretch]
 			claimed, length := segment.Claims(stretch[s.offset-segment.HeaderSize:])
@@ -82,14 +88,23 @@ func (r *remains) copies(kind segment.Kind, key, hash []byte, hashAt int) []remn
 			if length < maxRecord {
 				c.length = max(0, int(length)-len(key))
 			}
-			if !taken[s] && len(found) < maxCopies && fits(claimed, c) {
+			if !taken[s] {
+				c.likeness = judge(claimed, c)
+			}
+			if c.likeness >= leastLikeness {
 				found, taken[s] = append(found, c), true
 			}
 		}
 	}
 	for at := 0; at < len(hash); at += probeSize {
-		search(hash[at:at+probeSize], hashAt+at, func(claimed segment.Kind, _ remnant) bool { return claimed == kind })
+		search(hash[at:at+probeSize], hashAt+at, func(claimed segment.Kind, _ remnant) float64 {
+			if claimed != kind {
+				return 0
+			}
+			return 1
+		})
 	}
+	found = found[:min(len(found), maxCopies)]
 	for _, known := range slices.Clone(found) {
 		model := known.data
 		if known.length > 0 {
@@ -97,11 +112,12 @@ func (r *remains) copies(kind segment.Kind, key, hash []byte, hashAt int) []remn
 		}
 		for at := 0; at+probeSize <= len(model); at += max(probeSize, len(model)/probes) {
 			if probe := model[at : at+probeSize]; bytes.IndexByte(probe, 0) < 0 && bytes.Count(probe, probe[:1]) == 1 {
-				search(probe, len(key)+at, func(_ segment.Kind, c remnant) bool { return alike(model, c.data) })
+				search(probe, len(key)+at, func(_ segment.Kind, c remnant) float64 { return likeness(model, c.data) })
 			}
 		}
 	}
-	return found
+	slices.SortStableFunc(found, func(a, b remnant) int { return cmp.Compare(b.likeness, a.likeness) })
+	return found[:min(len(found), maxCopies)]
 }
 
 // spots yields where a payload would begin that has probe at an offset.
@@ -122,8 +138,8 @@ func (r *remains) spots(probe []byte, offset int) iter.Seq[spot] {
 	}
 }
 
-// alike reports whether two copies agree on a third of the bytes that are zero in neither. Different records share only a few hashes.
-func alike(a, b []byte) bool {
+// likeness returns the part of the bytes that are zero in neither on which two copies agree. It stays below 1.
+func likeness(a, b []byte) float64 {
 	compared, equal := 0, 0
 	for i := range min(len(a), len(b)) {
 		if a[i] == 0 || b[i] == 0 {
@@ -134,7 +150,7 @@ func alike(a, b []byte) bool {
 			equal++
 		}
 	}
-	return 3*equal >= compared
+	return float64(equal) / float64(compared+1)
 }
 
 // cut returns what each copy has of the bytes from one offset up to another.

@@ -126,6 +126,33 @@ func (r *rig) mend() Report {
 	return report
 }
 
+// Small blocks of one epoch are much alike. Each is damaged on every node, and every byte is right in three copies of four.
+func TestBlocksThatAreAlikeDoNotSpoilEachOthersVote(t *testing.T) {
+	r := newRig(t)
+	for range 6 {
+		r.Add(ledger.Proposal{})
+	}
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		r.fs, r.folders = disktest.NewMem(), nil
+		for node := range 4 {
+			r.addNode(r.victim, func(l log) {
+				var records [][]byte
+				for _, b := range r.Blocks[len(r.Blocks)-7 : len(r.Blocks)-1] {
+					records = append(records, l.block(b))
+				}
+				for _, record := range records {
+					payload := record[segment.HeaderSize+heightSize:]
+					payload[4*random.IntN(len(payload)/4)+node] ^= 1 << random.IntN(8)
+				}
+			})
+		}
+		if report := r.mend(); len(report.Mended) != 6 || len(report.Lacking) > 0 {
+			t.Errorf("seed %d: %v", seed, report)
+		}
+	}
+}
+
 // Two blocks in a row and their manifests are damaged on every node, each time in another part of the record.
 func TestCopiesThatAreDamagedInDifferentPlacesAreMended(t *testing.T) {
 	r := newRig(t)

@@ -2,6 +2,7 @@ package mend
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tidewater.example/sealed/internal/base/wire"
@@ -17,6 +18,7 @@ import (
 // These bound the search for one record.
 const (
 	maxGuesses          = 1 << 16
+	quickGuesses        = 16
 	maxGuessedBytes     = 1 << 30
 	maxVoteGuesses      = 256
 	maxSignatureGuesses = 8
@@ -31,16 +33,57 @@ const (
 
 var unsignedSealSize = len(wire.Marshal(new(seal.Seal)))
 
-func guessLimit(size int) int { return min(maxGuesses, maxGuessedBytes/size) }
+// An attempt is a vote among some of a record's copies.
+type attempt struct {
+	copies  []remnant
+	guesses int
+}
+
+func (a attempt) versions(size int) iter.Seq[[]byte] {
+	return guesses(cut(a.copies, 0, size), min(a.guesses, maxGuessedBytes/size))
+}
+
+// attempts takes copies in the order of their likeness. One of another record spoils a vote, and nothing tells it from a
+// true one for sure. So each copy is tried alone, and then more and more of them together, with few guesses. The long
+// searches follow: among the copies that are sure, among those up to the widest gap in likeness, and among all.
+func attempts(copies []remnant) (quick, long []attempt) {
+	var sure, beforeGap int
+	var gap float64
+	for i, c := range copies {
+		quick = append(quick, attempt{copies[i : i+1], 1})
+		if c.likeness == 1 {
+			sure++
+		} else if i > sure && copies[i-1].likeness-c.likeness > gap {
+			beforeGap, gap = i, copies[i-1].likeness-c.likeness
+		}
+	}
+	for count := 2; count <= len(copies); count++ {
+		quick = append(quick, attempt{copies[:count], quickGuesses})
+	}
+	for _, count := range distinct([]int{sure, beforeGap, len(copies)}) {
+		long = append(long, attempt{copies[:count], maxGuesses})
+	}
+	return quick, long
+}
 
 // rebuildManifest returns the manifest with this ID, or nil.
 func rebuildManifest(scope share.Scope, id batch.ID, copies []remnant) *batch.Manifest {
+	quick, long := attempts(copies)
+	for _, a := range slices.Concat(quick, long) {
+		if m := a.manifest(scope, id); m != nil {
+			return m
+		}
+	}
+	return nil
+}
+
+func (a attempt) manifest(scope share.Scope, id batch.ID) *batch.Manifest {
 	var sizes []int
-	for _, c := range copies {
+	for _, c := range a.copies {
 		sizes = append(sizes, c.length, decodedSize(c.data, new(batch.Manifest)))
 	}
 	for _, size := range distinct(sizes) {
-		for guess := range guesses(cut(copies, 0, size), guessLimit(size)) {
+		for guess := range a.versions(size) {
 			m := new(batch.Manifest)
 			if wire.Unmarshal(guess, m) == nil && remote.CheckManifest(scope, id, m) == nil {
 				return m
@@ -60,18 +103,31 @@ func (u unsealed) Code(c *wire.Codec) {
 
 // rebuildBlock returns the sealed block that follows chain, or nil.
 func rebuildBlock(chain ledger.Chain, copies []remnant) *ledger.Block {
-	sizes := []int{votedSize(copies)}
-	for _, c := range copies {
+	quick, long := attempts(copies)
+	s := sealer{chain: ledger.SealChain(chain.Ledger, chain.Committee), checksLeft: maxSignatureChecks}
+	for i, a := range slices.Concat(quick, long) {
+		if i >= len(quick) { // the quick attempts share one budget, and each long one has its own
+			s.checksLeft = maxSignatureChecks
+		}
+		if b := a.block(chain, &s); b != nil {
+			return b
+		}
+	}
+	return nil
+}
+
+func (a attempt) block(chain ledger.Chain, s *sealer) *ledger.Block {
+	sizes := []int{votedSize(a.copies)}
+	for _, c := range a.copies {
 		sizes = append(sizes, decodedSize(c.data, unsealed{new(ledger.Block)}), c.sealOffset(len(chain.Committee.Seats)))
 	}
-	s := sealer{chain: ledger.SealChain(chain.Ledger, chain.Committee), checksLeft: maxSignatureChecks}
 	for _, size := range distinct(sizes) {
-		for guess := range guesses(cut(copies, 0, size), guessLimit(size)) {
+		for guess := range a.versions(size) {
 			b := new(ledger.Block)
 			if wire.Unmarshal(guess, unsealed{b}) != nil || b.Header.Previous != chain.Tip.Hash() || digest.Of(digest.BlockBody, &b.Body) != b.Header.Body {
 				continue
 			}
-			b.Seal = s.rebuild(&b.Header, copies, size)
+			b.Seal = s.rebuild(&b.Header, a.copies, size)
 			if chain.Check(b) == nil {
 				return b
 			}
