@@ -71,7 +71,7 @@ func Start(config Config) (_ *Console, err error) {
 	}
 	c.URL = fmt.Sprintf("http://%v/", listener.Addr())
 	c.watch = startWatch(c.observer)
-	c.server = &http.Server{Handler: routes(c.picture, c.lookup), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	c.server = &http.Server{Handler: routes(c.picture, c.lookup), ReadTimeout: 10 * time.Second, WriteTimeout: 3 * lookupTimeout, IdleTimeout: time.Minute}
 	go c.server.Serve(listener)
 	return c, nil
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/internal/base/code"
 )
@@ -23,6 +25,11 @@ const (
 	readyTimeout = 2 * time.Second
 	// maxMonitorConnections keeps callers from using up the open files that the process needs.
 	maxMonitorConnections = 64
+	// maxGatherings bounds the scrapes whose metrics are being read. The others wait their turn.
+	maxGatherings = 4
+
+	// A profile adds its own length to the time for writing.
+	monitorReadTimeout, monitorWriteTimeout = 10 * time.Second, 30 * time.Second
 )
 
 func startMonitor(address string, metrics prometheus.Gatherer, ready func(context.Context) error, log *slog.Logger) (*http.Server, error) {
@@ -31,11 +38,13 @@ func startMonitor(address string, metrics prometheus.Gatherer, ready func(contex
 		return nil, code.BadConfig.Errorf("monitor: %v; give an address of this machine, with a port that nothing else uses", err)
 	}
 	server := &http.Server{
-		Handler:           monitor(metrics, ready),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		ConnState:         new(monitorConnections).track,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		Handler:        monitor(metrics, ready),
+		ReadTimeout:    monitorReadTimeout,
+		WriteTimeout:   monitorWriteTimeout,
+		MaxHeaderBytes: 64 << 10,
+		IdleTimeout:    2 * time.Minute,
+		ConnState:      new(monitorConnections).track,
+		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -74,7 +83,7 @@ func (m *monitorConnections) track(conn net.Conn, state http.ConnState) {
 
 func monitor(metrics prometheus.Gatherer, ready func(context.Context) error) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.Handle("GET /metrics", serveMetrics(metrics))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
@@ -89,6 +98,23 @@ func monitor(metrics prometheus.Gatherer, ready func(context.Context) error) htt
 	mux.Handle("GET /debug/pprof/profile", localOnly(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", localOnly(pprof.Trace))
 	return mux
+}
+
+// serveMetrics has a scrape hold a turn only while its metrics are read. A caller that is slow to send or to receive so keeps nobody out.
+func serveMetrics(metrics prometheus.Gatherer) http.HandlerFunc {
+	turns := semaphore.NewWeighted(maxGatherings)
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), monitorWriteTimeout)
+		defer cancel()
+		gather := func() ([]*dto.MetricFamily, error) {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer turns.Release(1)
+			return metrics.Gather()
+		}
+		promhttp.HandlerFor(prometheus.GathererFunc(gather), promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	}
 }
 
 // localOnly guards profiles, which cost CPU and show the arguments on stacks.

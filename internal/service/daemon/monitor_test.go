@@ -107,3 +107,44 @@ func TestIdleConnectionsToTheMonitorAreClosedAndHideNothing(t *testing.T) {
 	must(err)
 	response.Body.Close()
 }
+
+// A stalledCaller takes no answer until it is released.
+type stalledCaller struct {
+	*httptest.ResponseRecorder
+	stalled, released chan struct{}
+}
+
+func (c stalledCaller) Write(p []byte) (int, error) {
+	select {
+	case c.stalled <- struct{}{}:
+	case <-c.released:
+	}
+	<-c.released
+	return len(p), nil
+}
+
+func TestCallersThatStallKeepNoScrapeOut(t *testing.T) {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: "one"}))
+	handler := monitor(metrics, nil)
+	stalled, released := make(chan struct{}), make(chan struct{})
+	defer close(released)
+	for range 2 * maxGatherings {
+		go handler.ServeHTTP(stalledCaller{httptest.NewRecorder(), stalled, released}, httptest.NewRequest("GET", "/metrics", nil))
+		<-stalled
+	}
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest("GET", "/metrics", nil))
+	if response.Code != http.StatusOK {
+		t.Errorf("the scrape gets %d", response.Code)
+	}
+
+	server, err := startMonitor("127.0.0.1:0", metrics, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	if server.ReadTimeout == 0 || server.WriteTimeout == 0 {
+		t.Error("a caller may stall for ever")
+	}
+}
