@@ -153,3 +153,18 @@ func TestANodeGoesOnBesideASectorThatCannotBeWritten(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherKindOfKeyIsNotTakenForALostOne(t *testing.T) {
+	for content, refused := range map[string]bool{
+		"# public key: 00\n" + string(config.SigningSeed.Line([32]byte{1})): true, string(config.MemberSeed.Line([32]byte{1})): true, "junk": false,
+	} {
+		path := filepath.Join(t.TempDir(), "key")
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		k := &Keeper{Config: Config{Files: Files{KeyFS: disk.OS, Key: path}, Log: slog.New(slog.DiscardHandler)}}
+		if _, err := k.loadKeyFile(); (err != nil) != refused {
+			t.Errorf("a file with %q gives %v", content, err)
+		}
+	}
+}

@@ -110,3 +110,32 @@ func TestAChildProcessErasesWhereTheNodeWasBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderIsRememberedThoughItsLinkHasChanged(t *testing.T) {
+	g := ledgertest.New(t, 4).Genesis
+	for _, linked := range []string{"data", "keys"} {
+		top := t.TempDir()
+		at := func(names ...string) string { return filepath.Join(top, filepath.Join(names...)) }
+		files := Files{FS: disk.OS, Dir: at("data"), KeyFS: disk.OS, Key: at("keys", "key")}
+		k := newKeeper(Config{Files: files, Genesis: g, Log: slog.New(slog.DiscardHandler)})
+		saved := handover.Saved{Ledger: g.ID(), Secrets: []*handover.Secrets{{Epoch: 1}}}
+		err := errors.Join(os.Mkdir(at("data"), 0o700), os.Mkdir(at("keys"), 0o700), os.Rename(at(linked), at("old")), os.Symlink("old", at(linked)),
+			os.WriteFile(files.Key, nil, 0o600), k.noteDataFolder(), keyring.New(files.place()).Save(saved.Marshal()),
+			os.CopyFS(at("new"), os.DirFS(at("old"))), os.Remove(at(linked)), os.Symlink("new", at(linked)), k.noteDataFolder())
+		share := map[string]string{"data": at("old", "secrets-1"), "keys": keyring.TwinPath(at("old", "key"), 1)}[linked]
+		if err := errors.Join(err, disk.Verify(disk.OS, share)); err != nil {
+			t.Fatal(err)
+		}
+		for wasKey, trail := range map[bool]trail{true: k.keyTrail(), false: k.dataTrail()} {
+			places, _ := trail.update()
+			for _, former := range places {
+				if _, err := k.eraseAt(former, wasKey, 2); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		if disk.Verify(disk.OS, share) == nil {
+			t.Errorf("the share stays where the link %q led before", linked)
+		}
+	}
+}

@@ -60,13 +60,21 @@ type trail struct {
 }
 
 func (k *Keeper) keyTrail() trail {
-	key, _ := plain.Abs(k.Key)
-	return trail{filepath.Join(k.Dir, PlacesName), key}
+	key, _ := plain.Abs(k.Key) // the twins lie beside this name, even if it is a link
+	return trail{filepath.Join(k.Dir, PlacesName), filepath.Join(trueName(filepath.Dir(key)), filepath.Base(key))}
 }
 
 func (k *Keeper) dataTrail() trail {
-	dir, _ := plain.Abs(k.Dir)
-	return trail{k.Key + "." + FoldersName, dir}
+	return trail{k.Key + "." + FoldersName, trueName(k.Dir)}
+}
+
+// trueName returns a folder's path with no link in it, since a link may later lead to another folder.
+func trueName(folder string) string {
+	name, err := plain.Resolve(folder)
+	if err != nil { // the node can write nothing there either
+		name, _ = plain.Abs(folder)
+	}
+	return name
 }
 
 // readTrail returns at least one place, which is empty if the file cannot be read.

@@ -27,6 +27,9 @@ const SpareName = "spare"
 
 const checksumSize = 8
 
+// ErrOtherKind means that a file is no lost key of a node, and must not be replaced as one.
+var ErrOtherKind = errors.New("it is another kind of key, such as a gateway's or a member's, and not a node's key file")
+
 func twice(content []byte) []byte {
 	sum := digest.Sum(digest.KeyFile, content)
 	return slices.Concat(content, sum[:checksumSize], content, sum[:checksumSize])
@@ -78,7 +81,7 @@ func SupersedeKey(fsys disk.FS, path string, ledger digest.Hash) error {
 }
 
 // ReadKeyFile returns what a key file holds, and whether both its copies are good. If neither
-// is, the error wraps disk.ErrCorrupt.
+// is, the error wraps disk.ErrCorrupt, or else [ErrOtherKind].
 func ReadKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, err error) {
 	f, whole, _, err = readKeyFile(fsys, path)
 	return f, whole, err
@@ -116,6 +119,9 @@ func readKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, good i
 	}
 	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
 		return nil, false, 0, fmt.Errorf("%s: %w", path, disk.ErrBlank)
+	}
+	if config.HoldsSeed(data) {
+		return nil, false, 0, fmt.Errorf("%s: %w", path, ErrOtherKind)
 	}
 	return nil, false, 0, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
 }
