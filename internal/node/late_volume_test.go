@@ -151,6 +151,24 @@ func TestADealerSignsNothingWhileItsKeyFolderIsAway(t *testing.T) {
 	c.save(1) // which needs its vote at once
 }
 
+func TestConsentDoesNotMakeAStandInTheWatermark(t *testing.T) {
+	c := newCluster(t, 4, 4).up().quiet()
+	p := c.Nodes()[0]
+	c.stop(p)
+	engine := filepath.Join(c.DataDir(p), node.EngineDir)
+	for height := range signing.SignedHeight(disk.OS, engine) + 20 { // one of these follows its tip
+		ok(t, os.WriteFile(filepath.Join(engine, fmt.Sprint("vote-anyway-at-", height)), nil, 0o600))
+	}
+	c.runAlone(p, func(settings *node.Config) { settings.KeyFile = filepath.Join(t.TempDir(), "key") })
+	c.until(p, "caught up", func(s *remote.StatusReply) bool { return s.CaughtUp })
+	c.until(p, "refused to vote", func(s *remote.StatusReply) bool {
+		if s.Voting || !s.Behind {
+			t.Fatalf("it votes: %v; and its height counts: %v", s.Voting, !s.Behind)
+		}
+		return slices.Contains(c.Remote(p).Refusals(c.ctx), permit.Vote.Refusal(permit.Keyless))
+	})
+}
+
 // Earlier builds confirmed the watermarks that they began in a bare mount point, and one may still lie there.
 func TestADealerSignsNothingBesideAStandInThatAnEarlierBuildConfirmed(t *testing.T) {
 	c := newCluster(t, 4, 4).up().quiet()

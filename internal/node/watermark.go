@@ -53,12 +53,12 @@ func (rp *replica) loadWatermark(folder watermark.Folder, keeper keyKeeper) (err
 	}
 	switch {
 	case !rp.before.Unsure:
+	case rp.mark.StandsIn(): // no consent counts here, since the true watermark would miss the votes, and be trusted on its return
+		rp.Log.Error("the key's folder has neither the key nor its watermark, so this node does not vote; "+
+			"mount that volume or correct the config, and restart, or reset the key if both are lost", "key", rp.KeyFile)
 	case signing.HasConsent(rp.FS, rp.engineDir(), v.Tip.Height+1):
 		rp.Log.Error("trusting the data folder although the watermark is lost, as the operator has ordered", "height", v.Tip.Height)
 		err = rp.mark.Confirm(v.Committee.Epoch)
-	case rp.mark.StandsIn():
-		rp.Log.Error("the key's folder has neither the key nor its watermark, so this node does not vote; "+
-			"mount that volume or correct the config, and restart, or reset the key if both are lost", "key", rp.KeyFile)
 	default:
 		rp.Log.Warn("the watermark is lost, so the data folder may be old, and this node needs a quorum of other dealers to catch up",
 			"file", rp.KeyFile+watermark.Suffix)

@@ -19,6 +19,6 @@ See [files-that-are-away](../files-that-are-away.md#a-stand-in-for-the-watermark
 **Cost.** A dealer that has lost its whole key folder does not vote until its operator has made a reset. It used to vote until the end of the epoch. One that has lost only its key file votes as before.
 A late winner that is reinstalled from its spare now abstains for two blocks, where it voted at once with no record. If the ledger cannot go on without it, that takes its operator's consent.
 
-**What is left.** An operator can still make the watermark old, by giving a node a second folder with a key in it, or `vote-anyway-at-N` beside a missing key folder.
+**What is left.** An operator can still make the watermark old, by giving a node a second folder with a key in it. `vote-anyway-at-N` beside a missing key folder did so too, until [1537](1537-consent-confirmed-a-stand-in.md).
 
 **Tests.** `TestADealerSignsNothingWhileItsKeyFolderIsAway`, `TestAWatermarkInABareMountPointIsUnsure`, `TestAVolumeThatLeavesARunningNodeReturnsWithEveryVote`.
