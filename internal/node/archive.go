@@ -95,7 +95,7 @@ func (bf *backfill) startArchiver() *archiver.Archiver {
 	host := newArchiveHost(bf)
 	a := archiver.New(archiver.Config{
 		Options: bf.Archive, Genesis: bf.Genesis, Self: bf.self, Store: bf.store, Reader: bf.cold, Host: host, Marks: bf.mark, Pacer: bf.pacer, Log: bf.Log,
-		ScrubEvery: bf.Scrub.Every,
+		ScrubEvery: bf.Scrub.Every, FS: bf.FS, RiskFile: bf.FS.PathJoin(bf.Dir, RiskFile),
 	})
 	if bf.Metrics != nil {
 		a.Register(bf.Metrics)

@@ -13,6 +13,7 @@ import (
 
 // A node that is cut off cannot know which columns it lacks. A dealer sees that from its links. A standby has few
 // links, and its pool may be cut off with it, so it goes by the statuses that dealers give it when it audits its source.
+// So does a dealer without keys, which has no term.
 
 const (
 	// probeAfter is how long a standby goes without word before it asks one more dealer in each probeEvery. An audit comes sooner.
@@ -73,9 +74,9 @@ func (c *contacts) confirm(v *view) (confirmed bool) {
 func (bf *backfill) cutOff(v *view) bool {
 	c := bf.sources.contacts
 	inTouch, limit := c.confirm(v), standbySilence
-	if v.dealer {
-		t := bf.rotation.term(v.Committee.Epoch)
-		inTouch, limit = t == nil || t.reaches().Len() >= v.Committee.Size().Threshold(), columnLag
+	t := bf.rotation.term(v.Committee.Epoch)
+	if t != nil {
+		inTouch, limit = t.reaches().Len() >= v.Committee.Size().Threshold(), columnLag
 	}
 	if inTouch && !c.inTouch.IsZero() && time.Since(c.inTouch) > limit {
 		c.backAt = v.Tip.Height
@@ -83,7 +84,7 @@ func (bf *backfill) cutOff(v *view) bool {
 	if inTouch || c.inTouch.IsZero() {
 		c.inTouch = time.Now()
 	}
-	if !v.dealer && v.seat >= 0 && bf.proof.complete.Load() && time.Since(c.inTouch) > probeAfter {
+	if t == nil && v.seat >= 0 && bf.proof.complete.Load() && time.Since(c.inTouch) > probeAfter {
 		bf.sources.askNextDealer(v)
 	}
 	return time.Since(c.inTouch) > limit || c.backAt > 0 && bf.store.MissingUpTo(c.backAt)

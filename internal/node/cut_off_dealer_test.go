@@ -37,3 +37,23 @@ func TestADealerThatIsCutOffIsNotStocked(t *testing.T) {
 		}
 	})
 }
+
+func TestADealerWithNoKeysIsCutOffWhenNoOtherAnswers(t *testing.T) {
+	l := ledgertest.New(t, 4)
+	history := withoutColumns(t, l)
+	bubble.Test(t, func(t *testing.T) {
+		seats := l.State.Committee.Seats
+		n := bare(l, seats[0].Key)
+		n.store = history
+		for _, answers := range []bool{true, false, true} {
+			n.backfill.cutOff(n.now())
+			time.Sleep(standbySilence + time.Second)
+			if answers {
+				n.sources.contacts.heard(seats[1].Key, &remote.StatusReply{CaughtUp: true})
+			}
+			if n.backfill.cutOff(n.now()) == answers {
+				t.Errorf("another dealer answers: %v, and it is cut off: %[1]v", answers)
+			}
+		}
+	})
+}

@@ -146,7 +146,10 @@
 //     from the key file.
 //
 //   - deposit-1. Holds: The public deposit of the vault key that epoch 1 made (node/depositor). If it is lost:
-//     Gathered again from other nodes.
+//     Gathered again from other nodes, before the node is stocked.
+//
+//   - at-risk. Holds: The position of an old trade of which a sample found too few columns. If it is lost: The
+//     alert ends until a sample finds such a trade again.
 //
 //   - places. Holds: The paths at which the key file has lain, beside which twins may be left. If it is lost:
 //     Made afresh.

@@ -54,7 +54,7 @@ func (bf *backfill) provesVolumes() bool {
 	return bf.store.Base().Volumes == 0
 }
 
-// noteDebt records that the node owes its columns, if the files beside its key show a block that its data folder
+// noteDebt records that the node owes its columns and spares, if the files beside its key show a block that its data folder
 // lacks, or if it has lost its watermark. A loss of power can take back the watermark's height, but not the others.
 func (bf *backfill) noteDebt() error {
 	var held uint64
@@ -66,10 +66,13 @@ func (bf *backfill) noteDebt() error {
 		reached = max(reached, kept.Header.Height)
 	}
 	bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
-	lost := held < reached || bf.before.Unsure
-	bf.owesSpares.Store(lost || bf.mark.OwesColumns())
-	if lost {
-		return bf.mark.OweColumns()
+	if held < reached || bf.before.Unsure {
+		if err := bf.mark.OweColumns(); err != nil {
+			return err
+		}
+	}
+	if bf.mark.OwesColumns() {
+		return bf.mark.OweSpares()
 	}
 	return nil
 }

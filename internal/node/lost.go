@@ -115,7 +115,7 @@ func (bf *backfill) awaitsBlocks(gap store.Gap) bool {
 
 // watchHoles keeps bf.holes up to date. It does not wait on a search, which can take seconds.
 func (bf *backfill) watchHoles() {
-	if bf.owesSpares.Load() {
+	if bf.mark.OwesSpares() && bf.readOnly == nil {
 		bf.running.Go(bf.refillSpares)
 	}
 	seconds := time.NewTicker(time.Second)

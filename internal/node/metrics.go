@@ -70,7 +70,7 @@ func newMetrics(n *node) *metrics {
 	flag("stocked", "Whether the node has shown since its start that it holds its columns, and lacks none but of the latest blocks.", func() bool { return n.backfill.stocked(n.ctx, n.now()) })
 	flag("caught_up", "Whether the node has caught up since it started.", n.caughtUp.Load)
 	flag("volume_away", "Whether one of the node's two volumes is not mounted, so that it keeps one copy of its secrets.", n.keeper.VolumeAway)
-	flag("deposit_usable", "Whether the node has a whole deposit of the vault key, of which the present operators' keys open a quorum of seats.", n.depositor.Usable)
+	flag("deposit_usable", "Whether the node has a whole deposit of the vault key, of which the present operators' keys open a quorum of seats.", n.backfill.depositor.Usable)
 	flag("locked_out", "Whether the node's key is not the one that the ledger lists for it.", n.keeper.LockedOut)
 	gauge("overdue_nodes", "Nodes that have not rekeyed since the draw before last.", func() uint64 { return uint64(len(n.now().Handover.Overdue())) })
 	flag("dealer", "Whether the node owns a seat.", func() bool { return n.now().dealer })

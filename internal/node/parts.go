@@ -141,7 +141,7 @@ type backfill struct {
 
 	proof      proof
 	strain     strain // of this node as a dealer
-	owesSpares atomic.Bool
+	depositor  *depositor.Depositor
 	archiver   atomic.Pointer[archiver.Archiver] // nil if the node keeps everything, or runs read-only
 	judged     wake.Signal                       // holes was replaced
 	judgedTips trail                             // only for watchHoles
@@ -190,8 +190,6 @@ type node struct {
 	backfill *backfill
 	dealer   *dealer
 	keeper   *custody.Keeper
-
-	depositor *depositor.Depositor
 }
 
 func newNode(self sign.PublicKey) *node {

@@ -96,7 +96,9 @@ func (f *facts) holds(fact permit.Fact) bool {
 	case permit.Unproved:
 		return !bf.proof.complete.Load()
 	case permit.OwesSpares:
-		return bf.owesSpares.Load()
+		return bf.mark.OwesSpares()
+	case permit.OwesDeposit:
+		return bf.owesDeposit(v)
 	case permit.ArchiveUnproved:
 		return !bf.provesVolumes()
 	case permit.ArchiveUnfit:

@@ -10,6 +10,6 @@
 
 **Fix.** If it has no link to some dealers, it first fetches spares again, for the batches since each of those last signed a block. It uses a delivery's search, so no message is new. It stops at the cap, at archived blocks, and where spares would have ended anyway. A failure ends the attempt and raises `SealedSparesLost`, since a lost batch must hold up nothing.
 
-**Cost.** It fetches f columns for each such batch, four batches at a time, and is stocked that much later. Its vote does not wait. This was not measured at the peak. A restart in that time gives the rest up, which is part of [89](89-dealers-that-were-away.md).
+**Cost.** It fetches f columns for each such batch, four batches at a time, and is stocked that much later. Its vote does not wait. This was not measured at the peak. A restart in that time gave the rest up, until [1540](1540-a-restart-forgot-the-debt-of-spares.md).
 
 **Tests.** `TestWipedDealersAnswerForOneThatWasAway`.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestOnlyANewCountEndsTheAlarmOfAVolumeAtRisk`. The case in `alerts_test.yml` that wanted no alert from a standby now wants one, since its count is no longer stale.
 
-**What is left.** A restart forgets the count, until a sample finds the volume again.
+**What is left.** Nothing. A restart forgot the count until [1538](1538-a-restart-cleared-the-alarm-of-a-volume-at-risk.md).

@@ -74,6 +74,7 @@ var fileKinds = []fileKind{
 	{name: "order to rebuild the index", pattern: "history/index.damaged", fate: empty},
 	{name: "order to check a history segment", pattern: "history/unchecked-*", fate: empty},
 	{name: "debt of columns", pattern: "key.mark.debt", fate: alarming},
+	{name: "debt of spares", pattern: "key.mark.debt-of-spares", fate: alarming},
 	{name: "note of a read error", pattern: "history/index.unreadable", fate: alarming},
 	{name: "proof of a double vote", pattern: "evidence/*", fate: alarming},
 }

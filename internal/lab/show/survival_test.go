@@ -119,15 +119,22 @@ func (r *rig) saveCheating(seats int) (ids []client.ID) {
 	return ids
 }
 
+// giveSmallDisk mounts a file system in memory as a node's data folder, and returns that.
+func (r *rig) giveSmallDisk(p devnet.Process, size string) (dir string) {
+	dir = r.DataDir(p)
+	r.must(os.MkdirAll(dir, 0o700))
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size="+size, "small", dir).CombinedOutput(); err != nil {
+		r.t.Skipf("a small disk takes the right to mount one: %s", out)
+	}
+	r.t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
+	r.must(devnet.AllowInMemory(r.ConfigPath(p)))
+	return dir
+}
+
 func TestFullDisk(t *testing.T) {
 	r := layOut(t, *dealers)
 	victim := r.Nodes()[0]
-	dir := r.DataDir(victim)
-	r.must(os.MkdirAll(dir, 0o700))
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=128m", "small", dir).CombinedOutput(); err != nil {
-		t.Skipf("a small disk takes the right to mount one: %s", out)
-	}
-	t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
+	dir := r.giveSmallDisk(victim, "128m")
 	r.must(fault.Prepare(r.Cluster, r.Processes, false))
 	r.must(r.Up(r.within(patience)))
 	r.load(steady(200, 3))
@@ -168,12 +175,7 @@ func TestFullDisk(t *testing.T) {
 func TestEveryDiskFills(t *testing.T) {
 	r := layOut(t, *dealers)
 	for _, p := range r.Nodes() {
-		dir := r.DataDir(p)
-		r.must(os.MkdirAll(dir, 0o700))
-		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=32m", "small", dir).CombinedOutput(); err != nil {
-			t.Skipf("a small disk takes the right to mount one: %s", out)
-		}
-		t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
+		r.giveSmallDisk(p, "32m")
 	}
 	r.must(fault.Prepare(r.Cluster, r.Processes, false))
 	r.must(r.Up(r.within(patience)))

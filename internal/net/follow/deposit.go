@@ -16,9 +16,10 @@ const (
 )
 
 // CompleteDeposit adds the sources' dealings to d, until it is whole or each source has been asked once.
-func CompleteDeposit(ctx context.Context, d *deposit.Deposit, sources []remote.Node) {
+// It returns the sources that answered.
+func CompleteDeposit(ctx context.Context, d *deposit.Deposit, sources []remote.Node) (answered []remote.Node) {
 	if d.Whole() {
-		return
+		return nil
 	}
 	var held atomic.Uint64
 	held.Store(uint64(d.Dealers()))
@@ -28,8 +29,9 @@ func CompleteDeposit(ctx context.Context, d *deposit.Deposit, sources []remote.N
 		defer cancel()
 		return from.Deposit(ctx, remote.DepositRequest{Epoch: epoch, Held: quorum.Seats(held.Load())})
 	}
-	take := func(_ remote.Node, dealings *deposit.Dealings, err error) (useful, enough bool) {
+	take := func(from remote.Node, dealings *deposit.Dealings, err error) (useful, enough bool) {
 		if err == nil {
+			answered = append(answered, from)
 			_ = d.AddEach(*dealings) // a false dealing takes the place of no true one
 			held.Store(uint64(d.Dealers()))
 		}
@@ -37,4 +39,5 @@ func CompleteDeposit(ctx context.Context, d *deposit.Deposit, sources []remote.N
 	}
 	search := Search{Sources: sources, Width: 1, Hedge: depositHedge, Crowd: d.Committee.Size().Threshold()}
 	_ = Ask(ctx, search, ask, take) // the caller sees whether d is whole
+	return answered
 }

@@ -8,7 +8,8 @@
 // The loops do the I/O, and a planner that does none decides for them (plan.go). It keeps the state of each file (plan_file.go) and
 // says what may be dropped (plan_drop.go), what to make again (plan_mend.go), and whether the node holds what it has dropped (plan_stock.go).
 //
-// Only the catalogue, the store's base and the mark (mark.go) are durable. After a restart the rest is found out again.
+// Only the catalogue, the store's base, the mark (mark.go) and an alarming sample (sample.go) are durable.
+// After a restart the rest is found out again.
 package archiver
 
 import (
@@ -31,6 +32,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/cold"
+	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/scrub"
 	"tidewater.example/sealed/internal/storage/store"
 	"tidewater.example/sealed/internal/storage/volume"
@@ -52,6 +54,7 @@ type Options struct {
 	HotVolumes   int           // how many of the latest volumes stay on the disk
 	Wait         time.Duration // from first seeing a copy to the reading back that allows a drop; the other pauses are fractions of it
 	KeyMayDelete bool          // a bucket counts even if the nodes' key could empty it
+	Abandoned    string        // the name of an archive that has left Archives without a move, by the operator's will
 }
 
 func (o Options) withDefaults() Options {
@@ -98,14 +101,16 @@ type Host interface {
 // Config is what an Archiver needs.
 type Config struct {
 	Options
-	Genesis *genesis.Genesis
-	Self    sign.PublicKey
-	Store   *store.Store
-	Reader  *cold.Reader // of the Archives
-	Host    Host
-	Marks   Marks
-	Pacer   *pacer.Pacer
-	Log     *slog.Logger
+	Genesis  *genesis.Genesis
+	Self     sign.PublicKey
+	Store    *store.Store
+	Reader   *cold.Reader // of the Archives
+	Host     Host
+	Marks    Marks
+	FS       disk.FS
+	RiskFile string // where the sample of a volume at risk outlasts a restart
+	Pacer    *pacer.Pacer
+	Log      *slog.Logger
 
 	ScrubEvery time.Duration // the scrub's period, or 0 for its default
 }
@@ -121,7 +126,10 @@ type Archiver struct {
 
 	unstored, overdue, fewestSeats atomic.Int64
 
-	twins twins
+	twins   twins
+	overlap atomic.Pointer[overlap] // the last that was found, or nil
+
+	strayed error // why nothing may be dropped in this run, as checkHome found at its start
 
 	marking sync.Mutex         // held while Marks are used
 	mark    watermark.Verified // as last stored
@@ -142,7 +150,8 @@ func New(c Config) *Archiver {
 	a.planner = planner{
 		options: &a.Options, self: c.Self, sites: c.Reader.Sites, catalogue: c.Reader.Catalogue, began: time.Now(), droppedBefore: c.Store.Base().Volumes,
 	}
-	a.fewestSeats.Store(int64(c.Genesis.Size()))
+	a.strayed = a.checkHome(a.mark)
+	a.fewestSeats.Store(int64(a.recallSample().seats))
 	for _, site := range c.Reader.Sites {
 		a.stocks = append(a.stocks, a.recall(site))
 	}
@@ -152,6 +161,7 @@ func New(c Config) *Archiver {
 // Run works until ctx ends. A failure of the disk stops the store, and any other is logged and tried again.
 func (a *Archiver) Run(ctx context.Context) {
 	a.warn(ctx, "could not free the room of dropped volumes", a.Store.Sweep())
+	a.warn(ctx, "this node drops no history", a.strayed)
 	var loops sync.WaitGroup
 	loops.Go(func() { a.packVolumes(ctx) })
 	loops.Go(func() { a.dropVolumes(ctx) })

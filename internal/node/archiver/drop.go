@@ -112,6 +112,9 @@ func (d *dropper) checkStillThere(last uint64) (failure error) {
 
 // drop moves the store's base to the end of a volume. A wrong drop loses data, so it first asks the archives for a second opinion.
 func (d *dropper) drop(r *volume.Record) error {
+	if d.strayed != nil {
+		return d.strayed
+	}
 	for _, site := range d.Reader.Sites {
 		if err := errors.Join(d.checkKeeps(d.loop.ctx, site), site.Check(d.loop.ctx)); err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 )
 
 // checkKeeps fails with [archive.ErrUnsafe] if history may not depend on an archive: a folder that may be a bare mount point,
-// a bucket that a bad node could empty or whose own rules will, or the node's other archive under a second name.
+// or is in memory, a bucket that a bad node could empty or whose own rules will, or one that shares a place with the node's other archive.
 func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
 	if !a.KeyMayDelete || site.IsFolder() {
 		if err := site.CheckKeeps(ctx); err != nil {
@@ -24,7 +24,10 @@ func (a *Archiver) checkKeeps(ctx context.Context, site *cold.Site) error {
 	if len(a.Reader.Sites) == 1 {
 		return nil
 	}
-	return a.twins.check(ctx, site, a.Wait)
+	if err := a.twins.check(ctx, site, a.Wait); err != nil {
+		return err
+	}
+	return a.checkOverlap(ctx)
 }
 
 // twins finds out whether a node's two archives are one place, as a link, a second mount or a second address can make them.

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/batch"
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/disk/disktest"
+	"tidewater.example/sealed/internal/storage/watermark"
 )
 
 // An expiring bucket has a rule that deletes its files, for as long as that is set.
@@ -181,6 +182,30 @@ func TestOnlyANewCountEndsTheAlarmOfAVolumeAtRisk(t *testing.T) {
 		asked := host.asked.Load()
 		if time.Sleep(2 * time.Hour); host.asked.Load() != asked {
 			t.Error("a standby goes on asking when nothing is at risk")
+		}
+	})
+}
+
+func TestARestartKeepsTheAlarmOfAVolumeAtRisk(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		mem, b := disktest.NewMem(), newBucket()
+		r.fill(mem, 0)
+		var mark watermark.Verified
+		before := int64(4)
+		for _, step := range []struct{ holders, want int64 }{{2, 2}, {-1, 2}, {4, 4}, {-1, 4}} {
+			m := r.openMarked(mem, 0, mark, b)
+			if got := m.fewestSeats.Load(); got != before {
+				t.Fatalf("the gauge was %d, and is %d after a restart", before, got)
+			}
+			host := &samplingHost{member: m}
+			host.holders.Store(step.holders)
+			m.Host = host
+			m.run()
+			time.Sleep(2 * time.Hour)
+			m.stop()
+			if before, mark = m.fewestSeats.Load(), m.Verified(); before != step.want {
+				t.Fatalf("the gauge is %d after %+v", before, step)
+			}
 		}
 	})
 }

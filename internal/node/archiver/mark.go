@@ -60,7 +60,7 @@ func (a *Archiver) saveMark(ctx context.Context, dropped uint64) {
 	a.marking.Lock()
 	defer a.marking.Unlock()
 	seat, listed := a.seat()
-	if !listed {
+	if !listed || a.strayed != nil { // the next start would take an archive that the mark names for the right one
 		return
 	}
 	mark := watermark.Verified{Seat: seat}

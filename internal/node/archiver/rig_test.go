@@ -138,7 +138,7 @@ func (r *rig) openMarked(fsys disk.FS, i int, mark watermark.Verified, archives 
 	m.Archiver = New(Config{
 		Options: Options{Archives: archives, VolumeTrades: volumeTrades, HotVolumes: 1},
 		Genesis: r.Genesis, Self: r.Genesis.Pools[i%4][i/4].Key, Store: s, Reader: reader, Host: m, Marks: m, Pacer: pacer.New(), Log: slog.New(slog.DiscardHandler),
-		ScrubEvery: 24 * time.Hour,
+		ScrubEvery: 24 * time.Hour, FS: fsys, RiskFile: "/at-risk",
 	})
 	m.stop = func() { s.Close() }
 	r.t.Cleanup(func() { m.stop() })

@@ -5,7 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/storage/disk"
 )
 
 // samplePause is the time between a dealer's samples, in waits. By default 64 dealers take about two a minute between them.
@@ -22,8 +25,8 @@ type sample struct {
 // its old one. A standby goes on asking about one that is at risk, or else the alert would end with its seat.
 func (a *Archiver) countSeats(ctx context.Context) {
 	loop, size := a.newLoop(ctx), a.Genesis.Size()
-	none := sample{seats: int(size)}
-	worst := none
+	none, worst := sample{seats: int(size)}, a.recallSample()
+	stored := worst
 	atRisk := func() bool { return worst.seats < 2*size.Threshold()-1 }
 	for pause := a.stagger * samplePause; loop.sleep(time.Duration(pause * float64(a.Wait))); pause = samplePause {
 		dropped, deals := a.Store.Base().Volumes, a.Host.Deals()
@@ -40,14 +43,45 @@ func (a *Archiver) countSeats(ctx context.Context) {
 				worst = other
 			}
 		}
-		a.fewestSeats.Store(int64(worst.seats))
+		alarm := none
 		if atRisk() {
+			alarm = worst
 			a.Log.Warn("too few seats could show their part of an old trade; see the runbook's section \"Archive\"", "position", worst.position, "seats", worst.seats)
 		}
+		if alarm != stored && a.storeSample(ctx, alarm) {
+			stored = alarm
+		}
+		a.fewestSeats.Store(int64(worst.seats))
 		if worst.seats == none.seats {
 			worst = none
 		}
 	}
+}
+
+// Code implements wire.Value.
+func (s *sample) Code(c *wire.Codec) {
+	version := uint8(1)
+	if c.U8(&version); version != 1 {
+		c.Fail("version %d", version)
+	}
+	c.U64(&s.position)
+	c.Int(&s.seats, quorum.MaxSeats)
+}
+
+// recallSample returns the sample that an earlier run found at risk, or else one of nothing that every seat has.
+func (a *Archiver) recallSample() (s sample) {
+	data, err := disk.Read(a.FS, a.RiskFile)
+	if err != nil || wire.Unmarshal(data, &s) != nil {
+		return sample{seats: int(a.Genesis.Size())}
+	}
+	return s
+}
+
+// storeSample reports whether a restart would recall s.
+func (a *Archiver) storeSample(ctx context.Context, s sample) bool {
+	err := disk.Replace(a.FS, a.RiskFile, wire.Marshal(&s))
+	a.warn(ctx, "could not note which old trade is at risk", err)
+	return err == nil
 }
 
 func (a *Archiver) isWrittenOff(position uint64) bool {

@@ -89,6 +89,7 @@ var errCrowded = errors.New("it has more false copies than one check reads")
 // verify checks a copy, and fails with volume.ErrFalse if it is not the file's. If it has a root that is known to be true, its hashes are enough.
 func (a *Archiver) verify(l *loop, f cold.File, c archive.Copy, how depth, trueRoots ...digest.Hash) error {
 	r := a.catalogue.At(f.Volume)
+	a.seekOverlap(l.ctx, f.Site, c)
 	file, err := f.Site.Open(l.ctx, r, f.Kind, c)
 	if err != nil || how == table {
 		return err

@@ -37,6 +37,8 @@ const (
 	// The pause before each attempt to gather is twice the last, within these bounds, and up to twice that at random.
 	firstPause, longestPause = time.Second, 10 * time.Minute
 	attemptTimeout           = 30 * time.Second
+	// hurriedPause is the least time between two attempts that [Depositor.Hurry] has asked for.
+	hurriedPause = 2 * time.Second
 	// sample is how many nodes are asked for a whole deposit in one attempt.
 	sample = 4
 )
@@ -52,20 +54,57 @@ type Config struct {
 
 	State     func() *ledger.State
 	Committee func(epoch uint64) (*ledger.ProvenCommittee, error) // from the node's own history
+	Changed   func()                                              // is called when [Depositor.Standing] may have another answer
 }
 
 // A Depositor keeps one node's copy of the deposits.
 type Depositor struct {
 	Config
-	wake chan struct{}
-	own  sync.Map // by epoch, the node's encoded dealing
-	held sync.Map // by epoch, a *deposit.Deposit that nothing changes any more
+	wake, hurry chan struct{}
+	own         sync.Map // by epoch, the node's encoded dealing
+	held        sync.Map // by epoch, a *deposit.Deposit that nothing changes any more
 
-	newest atomic.Pointer[deposit.Deposit] // that is whole
+	newest   atomic.Pointer[deposit.Deposit] // that is whole
+	standing sync.Map                        // by epoch, a Standing
+
+	// These are only for Run.
+	answered map[uint64]map[sign.PublicKey]bool // by epoch, the nodes that have given all that they had; an attempt makes the entry
+	unsaved  bool                               // the last write found no room
+}
+
+// A Standing is how far a node has come in getting a deposit.
+type Standing int
+
+// The standings.
+const (
+	// Unsought is a deposit that the node lacks, and has yet to ask for in this run.
+	Unsought Standing = iota
+	// Owed is one that it has asked for, and that other nodes may have more of than its disk has.
+	Owed
+	// Settled is one that is whole on its disk. So is one of which it has stored all that more nodes have than can be faulty,
+	// since a deposit whose dealers died too soon must not keep every node from being stocked.
+	Settled
+)
+
+// Standing returns how far the node is with an epoch's deposit and, unless that is whole, with the earlier ones. It waits for nothing.
+func (p *Depositor) Standing(epoch uint64) Standing {
+	stored, _ := p.standing.Load(epoch)
+	s, _ := stored.(Standing)
+	return s
+}
+
+// Hurry has the next attempt to gather made now, unless it has lately done so.
+func (p *Depositor) Hurry() {
+	select {
+	case p.hurry <- struct{}{}:
+	default:
+	}
 }
 
 // New returns a Depositor that has nothing until it runs.
-func New(c Config) *Depositor { return &Depositor{Config: c, wake: make(chan struct{}, 1)} }
+func New(c Config) *Depositor {
+	return &Depositor{Config: c, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), answered: make(map[uint64]map[sign.PublicKey]bool)}
+}
 
 // Seated tells p of a new epoch, and of the node's keys for it, or nil. The caller wipes its stack.
 func (p *Depositor) Seated(s *ledger.State, keys *handover.Keys) {
@@ -102,8 +141,9 @@ func (p *Depositor) holding(epoch uint64) *deposit.Deposit {
 // Run works until ctx ends, which is no error, or until the disk is in doubt. Once the newest
 // deposit is whole it only looks at its file, at each handover.
 func (p *Depositor) Run(ctx context.Context) error {
-	var due <-chan time.Time // the next attempt
-	tries := 0
+	var due <-chan time.Time    // the next attempt
+	var rested <-chan time.Time // the end of the pause after a hurried one
+	tries, hurry := 0, p.hurry
 	for {
 		lacking, err := p.tend()
 		if err != nil {
@@ -124,18 +164,48 @@ func (p *Depositor) Run(ctx context.Context) error {
 			}
 		case <-due:
 			due, tries = nil, tries+1
-			p.gather(ctx, lacking)
+			p.gather(ctx)
+		case <-hurry:
+			p.gather(ctx)
+			hurry, rested = nil, time.After(hurriedPause)
+		case <-rested:
+			hurry = p.hurry
 		}
+	}
+}
+
+// judge sets the standing of the newest deposit, once the files have been tended.
+func (p *Depositor) judge(c *committee.Committee, lacking []uint64) {
+	epochs := deposit.Epochs(c)
+	if len(epochs) == 0 {
+		return
+	}
+	mayBeMore := func(epoch uint64) bool { return len(p.answered[epoch]) < c.Size().Threshold() }
+	standing := Settled
+	switch {
+	case len(lacking) > 0 && p.answered[epochs[0]] == nil:
+		standing = Unsought
+	case p.unsaved || slices.ContainsFunc(lacking, mayBeMore):
+		standing = Owed
+	}
+	if standing != p.Standing(epochs[0]) {
+		p.standing.Store(epochs[0], standing)
+		p.Changed()
 	}
 }
 
 // tend adds the node's own dealings, and has each file hold what memory does. It returns the epochs
 // that are later than the newest whole deposit, newest first.
 func (p *Depositor) tend() (lacking []uint64, _ error) {
-	for _, epoch := range deposit.Epochs(p.State().Committee) {
+	c := p.State().Committee
+	var full error
+	for _, epoch := range deposit.Epochs(c) {
 		d := p.open(epoch)
 		if d != nil {
-			if err := p.keep(d); err != nil {
+			err := p.keep(d)
+			if disk.NoRoom(err) {
+				full = err
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -147,6 +217,11 @@ func (p *Depositor) tend() (lacking []uint64, _ error) {
 		}
 		lacking = append(lacking, epoch)
 	}
+	if full != nil && !p.unsaved {
+		p.Log.Warn("has no room for the deposit, and is not stocked until it has written that", "error", full)
+	}
+	p.unsaved = full != nil
+	p.judge(c, lacking)
 	return lacking, nil
 }
 
@@ -207,22 +282,23 @@ func (p *Depositor) keep(d *deposit.Deposit) error {
 	if found, err := disk.Read(p.FS, path); err == nil && bytes.Equal(found, data) && disk.Verify(p.FS, path) == nil {
 		return nil
 	}
-	err := disk.Replace(p.FS, path, data)
-	if disk.NoRoom(err) {
-		p.Log.Warn("has no room for the deposit, and tries again at the next handover", "file", path)
-		return nil
-	}
-	return err
+	return disk.Replace(p.FS, path, data)
 }
 
-func (p *Depositor) gather(ctx context.Context, epochs []uint64) {
-	for _, epoch := range epochs {
+// gather asks for the deposits, newest first, until one is whole.
+func (p *Depositor) gather(ctx context.Context) {
+	for _, epoch := range deposit.Epochs(p.State().Committee) {
 		d := p.open(epoch)
 		if d == nil || ctx.Err() != nil {
 			continue
 		}
+		if p.answered[epoch] == nil {
+			p.answered[epoch] = make(map[sign.PublicKey]bool)
+		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		follow.CompleteDeposit(attempt, d, p.sources(d))
+		for _, node := range follow.CompleteDeposit(attempt, d, p.sources(d)) {
+			p.answered[epoch][node.Addr.Key] = true
+		}
 		cancel()
 		p.held.Store(epoch, d)
 		if d.Whole() {

@@ -31,6 +31,7 @@ func ok(t *testing.T, err error) {
 func newDepositor(t *testing.T, l *ledgertest.Ledger) *depositor.Depositor {
 	return depositor.New(depositor.Config{
 		Genesis: l.Genesis, FS: disk.OS, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Changed:   func() {},
 		State:     func() *ledger.State { return l.State },
 		Committee: func(epoch uint64) (*ledger.ProvenCommittee, error) { return l.Proven(epoch), nil },
 	})

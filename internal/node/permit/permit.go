@@ -40,6 +40,7 @@ const (
 	Stuck
 	Unproved
 	OwesSpares
+	OwesDeposit
 	ArchiveUnproved
 	ArchiveUnfit
 	LacksVotedColumns
@@ -76,6 +77,7 @@ var reasons = [facts]string{
 	Stuck:               "other nodes cannot supply some of its batches",
 	Unproved:            "it has yet to fetch its columns up to its start, or waits for one more block",
 	OwesSpares:          "it is fetching the spare columns that it keeps for absent dealers",
+	OwesDeposit:         "it has yet to fetch and store the deposit of the vault key",
 	ArchiveUnproved:     "its archive has not shown that it holds every volume that the node has dropped",
 	ArchiveUnfit:        "its archive lacks volumes, or has yet to answer",
 	LacksVotedColumns:   "it lacks columns of earlier batches, for which its vote would vouch",
@@ -138,7 +140,7 @@ var rules = [Permissions][]rule{
 		{CutOff}, {Poolless},
 		{ReadOnly}, // what it holds may be in its memory alone
 		{Behind}, {HistoryUnsure}, {WatermarkUnsure}, {Damaged}, {Stuck},
-		{ArchiveUnproved}, {LacksRecentColumns}, {Unproved}, {OwesSpares},
+		{ArchiveUnproved}, {LacksRecentColumns}, {Unproved}, {OwesSpares}, {OwesDeposit},
 	},
 }
 

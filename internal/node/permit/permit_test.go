@@ -32,7 +32,7 @@ var forbidden = [Permissions]func(anyOf func(...Fact) bool) bool{
 		return mute || unproved || anyOf(CatchingUp, Unlisted, ArchiveUnfit, LacksSettledColumns)
 	},
 	BeStocked: func(anyOf func(...Fact) bool) bool {
-		return anyOf(CutOff, Poolless, ReadOnly, Behind, HistoryUnsure, WatermarkUnsure, Damaged, Stuck, ArchiveUnproved, LacksRecentColumns, Unproved, OwesSpares)
+		return anyOf(CutOff, Poolless, ReadOnly, Behind, HistoryUnsure, WatermarkUnsure, Damaged, Stuck, ArchiveUnproved, LacksRecentColumns, Unproved, OwesSpares, OwesDeposit)
 	},
 }
 

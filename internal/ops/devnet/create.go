@@ -248,10 +248,14 @@ func (c *Cluster) add(o Options, name string, seat int, host string, ports []int
 	if err != nil {
 		return p, err
 	}
-	return p, config.Write(c.file(p, "config.toml"), config.Node{
+	err = config.Write(c.file(p, "config.toml"), config.Node{
 		Archive: archive, CollectVotes: o.Sites == 1, // within one site, votes to all cost more time than they save
 		Process: shared, ID: p.Key, Dir: "../../data/" + name, FoundingKey: foundingKeyFile, SegmentKiB: o.SegmentKiB, ScrubEverySeconds: o.ScrubEverySeconds,
 	})
+	if err != nil {
+		return p, err
+	}
+	return p, AllowInMemory(c.file(p, "config.toml"))
 }
 
 // listenHost is all interfaces on another machine, where a name need not

@@ -56,7 +56,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 	if err != nil {
 		return err
 	}
-	archives, err := places.Open(c.Archives...)
+	archives, err := places.OfNode(c)
 	if err != nil {
 		return code.BadConfig.Errorf("%s: archives: %v", path, err)
 	}
@@ -81,6 +81,9 @@ func RunNode(ctx context.Context, path string, o Options) error {
 		if err := c.CheckErasure(disk.KeepsOldBytes, p.log); err != nil {
 			return err
 		}
+		if err := c.CheckDurability(disk.InMemory, p.log); err != nil {
+			return err
+		}
 		return c.FollowArchives(p.log)
 	}
 	return p.run(ctx, ready, func() error {
@@ -88,7 +91,10 @@ func RunNode(ctx context.Context, path string, o Options) error {
 			Genesis: p.genesis, ID: c.ID, KeyFile: c.Key, FoundingKey: c.FoundingKey, KeyFS: disk.OS, ResetCommand: resetCommand(path),
 			Dir: c.Dir, FS: o.FS, Seeds: c.Seeds, Listed: listing.set, Preflight: preflight, Eraser: o.eraser(),
 			Network: p.network, Log: p.log, Metrics: p.metrics, SegmentBytes: uint32(c.SegmentKiB) << 10,
-			Archive:    archiver.Options{Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second, KeyMayDelete: c.ArchiveKeyMayDelete},
+			Archive: archiver.Options{
+				Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second,
+				KeyMayDelete: c.ArchiveKeyMayDelete, Abandoned: c.AbandonedArchive,
+			},
 			FullReplay: c.FullReplay, CollectVotes: c.CollectVotes,
 			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})

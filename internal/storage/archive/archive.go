@@ -35,10 +35,18 @@ type Keeper interface {
 	CheckKeeps(ctx context.Context) error
 }
 
-// An Expirer is an Archive whose store can have rules of its own that remove files, or put them out of reach.
+// An Expirer is an Archive whose store can remove files by itself, or put them out of reach, as by a rule or a restart.
 type Expirer interface {
-	// CheckLasts fails with ErrUnsafe if such a rule covers the archive, or if the store will not say.
+	// CheckLasts fails with ErrUnsafe if that may befall the archive, or if the store will not say.
 	CheckLasts(ctx context.Context) error
+}
+
+// An Encloser is an Archive within which the files of another may lie.
+type Encloser interface {
+	// Contains reports whether the other's name alone shows that it is a part of this one.
+	Contains(other Archive) bool
+	// Encloses reports whether clearing out this archive would destroy a copy that the other has listed.
+	Encloses(ctx context.Context, other Archive, c Copy) (bool, error)
 }
 
 // ErrUnsafe means that an archive works, but that no history may depend on it until its operator has acted.

@@ -30,6 +30,9 @@ const (
 // A Folder is an archive in a file system. A name is a subfolder, and each copy is a file there that is
 // named for its checksum, so equal copies are kept once. Whoever can write to it can also delete.
 type Folder struct {
+	// InMemory, if set before the first use, is [disk.InMemory] or its like. Without it a folder may be on any file system.
+	InMemory func(path string) (kind string)
+
 	fs      disk.FS
 	dir     string
 	blocked chan struct{}
@@ -37,7 +40,7 @@ type Folder struct {
 
 // NewFolder returns the archive in dir, which is created when it is first written to.
 func NewFolder(fsys disk.FS, dir string) *Folder {
-	return &Folder{fsys, dir, make(chan struct{}, maxBlocked)}
+	return &Folder{fs: fsys, dir: dir, blocked: make(chan struct{}, maxBlocked)}
 }
 
 // CreateFolder makes and labels the archive in dir, as an operator does.
@@ -53,6 +56,19 @@ func (f *Folder) CheckKeeps(ctx context.Context) error {
 	_, err := await(ctx, f, func() (fs.FileInfo, error) { return f.fs.Stat(f.path(labelFile)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is missing; mount the archive, or if this folder is the archive, create that file: %w", f.path(labelFile), ErrUnsafe)
+	}
+	return err
+}
+
+// CheckLasts implements Expirer. It fails if the folder is in memory.
+func (f *Folder) CheckLasts(ctx context.Context) error {
+	if f.InMemory == nil {
+		return nil
+	}
+	kind, err := await(ctx, f, func() (string, error) { return f.InMemory(f.dir), nil })
+	if kind != "" {
+		return fmt.Errorf("it is on %s, which is in memory, so a restart of the machine would empty it; "+
+			"move it to a disk, or take that risk by setting allow_folders_in_memory = true: %w", kind, ErrUnsafe)
 	}
 	return err
 }

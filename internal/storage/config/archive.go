@@ -25,6 +25,14 @@ type Archive struct {
 	// old columns. Turn it on for a bucket that keeps every version by other means, such as Object Lock. See journal/proof-of-archives.md.
 	ArchiveKeyMayDelete bool `toml:"archive_key_may_delete,omitempty" comment:"Whether the node relies on a bucket although its key is allowed to delete there. Optional."`
 
+	// ArchiveReadableClasses lets a bucket's rules move files to a storage class that this build does not know. There are none
+	// by default, because a class that must be restored puts old trades out of reach. See journal/places-that-keep-history.md.
+	ArchiveReadableClasses []string `toml:"archive_readable_classes,omitempty" comment:"Storage classes of the bucket's store from which a file can be read at once, besides the well-known ones. Optional."`
+
+	// AbandonedArchive lets a node drop history into archives to which it has not moved. It is empty by default, because such
+	// an entry may be mistyped. Set it if the former archive is lost or renamed. See journal/places-that-keep-history.md.
+	AbandonedArchive string `toml:"abandoned_archive,omitempty" comment:"The former archive, as the node's log names it, if it has left archives without a move. Optional."`
+
 	// FullReplay has an empty node check every block since genesis, and believe no dealer. It is off because five quiet
 	// years take nine days of a core, by arithmetic. Turn it on for an auditor's node. See journal/archive.md.
 	FullReplay bool `toml:"full_replay,omitempty" comment:"Whether a node with no history replays all of it, and does not join from a snapshot. Optional."`

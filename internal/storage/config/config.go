@@ -55,6 +55,10 @@ type Node struct {
 	// and will never leave your hands. See journal/unerasable-file-systems.md.
 	AllowUnerasableSecrets bool `toml:"allow_unerasable_secrets,omitempty" comment:"Run although dir or key is on a file system that does not overwrite in place, such as btrfs or zfs. Old shares of the vault key then stay on the device. Optional."`
 
+	// AllowFoldersInMemory lets a node run on tmpfs, and gains nothing else. It is off because a restart of the machine then
+	// takes the node's trades, keys and votes with it. Set it for trials. See journal/places-that-keep-history.md.
+	AllowFoldersInMemory bool `toml:"allow_folders_in_memory,omitempty" comment:"Run although dir, key or an archive is in memory, as on tmpfs. A restart of the machine then loses what is there. Optional."`
+
 	Archive
 }
 

@@ -23,11 +23,11 @@ func refused(t *testing.T, err error, want string) {
 func TestPathsCountFromTheFile(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "node.toml")
-	if err := Write(path, Node{Process{Genesis: "../genesis.json", Key: "key", Listen: ":1"}, sign.PublicKey{1}, "/data", "founding.key", 0, 0, 0, false, false, Archive{}}); err != nil {
+	if err := Write(path, Node{Process{Genesis: "../genesis.json", Key: "key", Listen: ":1"}, sign.PublicKey{1}, "/data", "founding.key", 0, 0, 0, false, false, false, Archive{}}); err != nil {
 		t.Fatal(err)
 	}
 	got, err := LoadNode(path)
-	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, sign.PublicKey{1}, "/data", filepath.Join(dir, "founding.key"), 0, 0, 0, false, false, Archive{}}
+	want := Node{Process{Genesis: filepath.Join(dir, "../genesis.json"), Key: filepath.Join(dir, "key"), Listen: ":1"}, sign.PublicKey{1}, "/data", filepath.Join(dir, "founding.key"), 0, 0, 0, false, false, false, Archive{}}
 	if err != nil || !reflect.DeepEqual(*got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -35,7 +35,7 @@ func TestPathsCountFromTheFile(t *testing.T) {
 
 func TestTheIdentityIsNoFoundingKey(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.toml")
-	if err := Write(path, Node{Process{Genesis: "g", Key: "key", Listen: ":1"}, sign.PublicKey{1}, "/data", "./key", 0, 0, 0, false, false, Archive{}}); err != nil {
+	if err := Write(path, Node{Process{Genesis: "g", Key: "key", Listen: ":1"}, sign.PublicKey{1}, "/data", "./key", 0, 0, 0, false, false, false, Archive{}}); err != nil {
 		t.Fatal(err)
 	}
 	_, err := LoadNode(path)

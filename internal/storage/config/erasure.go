@@ -11,19 +11,27 @@ import (
 // AllowUnerasable is the name of the setting [Node.AllowUnerasableSecrets].
 const AllowUnerasable = "allow_unerasable_secrets"
 
-// A FileSystemJudge names the kind of the file system at a path if that keeps the bytes that are overwritten, and otherwise returns "".
+// A FileSystemJudge names the kind of the file system at a path if that has some fault, and otherwise returns "".
 type FileSystemJudge func(path string) (kind string)
 
-// An Unerasable is a place for secrets from which they cannot be erased.
-type Unerasable struct{ Setting, Path, Kind string }
+// A Place is a path that a setting names, with the kind of its file system if a judge has found fault with that.
+type Place struct{ Setting, Path, Kind string }
 
-// FindUnerasable returns the first such place among the node's, or nil.
-func (n *Node) FindUnerasable(judge FileSystemJudge) *Unerasable {
-	// The key file may be a link, and its twins lie beside the link.
-	places := []Unerasable{{Setting: "dir", Path: n.Dir}, {Setting: "key", Path: filepath.Dir(n.Key)}, {Setting: "key", Path: n.Key}}
+// writtenPlaces returns where the node writes. The key file may be a link, and its twins lie beside the link.
+func (n *Node) writtenPlaces() []Place {
+	return []Place{{Setting: "dir", Path: n.Dir}, {Setting: "key", Path: filepath.Dir(n.Key)}, {Setting: "key", Path: n.Key}}
+}
+
+// FindUnerasable returns the first place from which the node's secrets cannot be erased, or nil.
+func (n *Node) FindUnerasable(judge FileSystemJudge) *Place {
+	places := n.writtenPlaces()
 	if _, err := os.Stat(n.FoundingKey); err == nil {
-		places = append(places, Unerasable{Setting: "founding_key", Path: n.FoundingKey})
+		places = append(places, Place{Setting: "founding_key", Path: n.FoundingKey})
 	}
+	return firstFaulty(places, judge)
+}
+
+func firstFaulty(places []Place, judge FileSystemJudge) *Place {
 	for _, place := range places {
 		place.Kind = judge(place.Path)
 		if place.Kind != "" {

@@ -23,6 +23,17 @@ var copyOnWrite = map[uint32]string{
 	0x00c36400: "ceph",
 }
 
+// volatile names, in the same way, the file systems that live in memory.
+var volatile = map[uint32]string{unix.TMPFS_MAGIC: "tmpfs", unix.RAMFS_MAGIC: "ramfs"}
+
+func inMemory(path string) string {
+	var volume unix.Statfs_t
+	if unix.Statfs(path, &volume) != nil {
+		return "" // whoever uses the path will meet the error
+	}
+	return volatile[uint32(volume.Type)]
+}
+
 // journalDataFlag is the attribute that chattr +j sets. New files take it from their folder.
 const journalDataFlag = 0x4000
 

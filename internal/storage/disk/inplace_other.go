@@ -3,3 +3,5 @@
 package disk
 
 func keepsOldBytes(string) string { return "" }
+
+func inMemory(string) string { return "" }

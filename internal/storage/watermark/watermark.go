@@ -64,11 +64,11 @@ func (m *Mark) Code(c *wire.Codec) {
 // A File is a node's watermark. Its methods are safe for concurrent use. Unless its comment
 // says otherwise, a change is durable when the method returns. After an error, every change fails.
 type File struct {
-	fs     disk.FS
-	path   string
-	keeper Keeper
-	mark   atomic.Pointer[Mark]
-	owes   atomic.Bool
+	fs                      disk.FS
+	path                    string
+	keeper                  Keeper
+	mark                    atomic.Pointer[Mark]
+	owesColumns, owesSpares atomic.Bool
 
 	opened atomic.Pointer[disk.File] // file, for those who do not hold mu
 

@@ -5,10 +5,12 @@ package places
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tidewater.example/sealed/internal/storage/archive"
 	"tidewater.example/sealed/internal/storage/archive/s3"
+	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/internal/storage/disk"
 )
 
@@ -31,6 +33,25 @@ func Open(places ...string) (archives []archive.Archive, err error) {
 		archives = append(archives, a)
 	}
 	return archives, nil
+}
+
+// OfNode is Open for a node's archives, which it lets take only the risks that the node's operator has accepted.
+func OfNode(n *config.Node) ([]archive.Archive, error) {
+	archives, err := Open(n.Archives...)
+	for _, a := range archives {
+		switch a := a.(type) {
+		case *s3.Bucket:
+			a.ReadableClasses = n.ArchiveReadableClasses
+		case *archive.Folder:
+			if !n.AllowFoldersInMemory {
+				a.InMemory = disk.InMemory
+			}
+		}
+		if at := slices.IndexFunc(archives, a.(archive.Encloser).Contains); at >= 0 {
+			return nil, fmt.Errorf("%v lies inside %v, so clearing that out would empty both; name a place elsewhere", archives[at], a)
+		}
+	}
+	return archives, err
 }
 
 // Within returns a part of a place. That of a folder is an absolute path.

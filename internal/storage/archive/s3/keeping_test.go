@@ -110,6 +110,7 @@ func TestEveryTransitionOfALifecycleRuleCounts(t *testing.T) {
 	for _, kind := range []string{"Transition", "NoncurrentVersionTransition"} {
 		for classes, unsafe := range map[string]bool{
 			"GLACIER STANDARD_IA": true, "STANDARD_IA DEEP_ARCHIVE GLACIER_IR": true, "STANDARD_IA GLACIER": true, "STANDARD_IA GLACIER_IR": false,
+			"ARCHIVE": true, "INTELLIGENT_TIERING": true, "VOUCHED_FOR": false, "VOUCHED_FOR CLOUD": true,
 		} {
 			rules := "<Rule><Status>Disabled</Status></Rule><Rule><Status>Enabled</Status>"
 			for class := range strings.FieldsSeq(classes) {
@@ -121,6 +122,7 @@ func TestEveryTransitionOfALifecycleRuleCounts(t *testing.T) {
 				}
 				return r.URL.Query().Has("lifecycle")
 			})
+			b.ReadableClasses = []string{"VOUCHED_FOR"}
 			wantUnsafe(t, b, unsafe, "under "+rules)
 		}
 	}

@@ -87,19 +87,19 @@ func (b *Bucket) checkLifecycle(ctx context.Context) error {
 		return err
 	}
 	for _, rule := range rules {
-		if harm := harmOf(rule, b.prefix); harm != "" {
+		if harm := b.harmOf(rule); harm != "" {
 			return fmt.Errorf("the bucket's lifecycle rule %q %s; remove it, or keep it off this prefix: %w", rule.ID, harm, archive.ErrUnsafe)
 		}
 	}
 	return nil
 }
 
-// harmOf says what a rule may do to the files under a prefix, or nothing if it leaves them readable. A filter by tag or
+// harmOf says what a rule may do to the files under the prefix, or nothing if it leaves them readable. A filter by tag or
 // size excuses no rule, since a node cannot know which files it will match. A rule for noncurrent versions
 // counts too, because any node can make the true copy noncurrent by putting another.
-func harmOf(rule lifecycleRule, prefix string) string {
+func (b *Bucket) harmOf(rule lifecycleRule) string {
 	covered := rule.Prefix + rule.RuleFilter.Prefix + rule.RuleFilter.And.Prefix // a rule has one of them at most
-	overlaps := strings.HasPrefix(prefix, covered) || strings.HasPrefix(covered, prefix)
+	overlaps := strings.HasPrefix(b.prefix, covered) || strings.HasPrefix(covered, b.prefix)
 	expires := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull()
 	expiresOlder := rule.NoncurrentVersionExpiration.NoncurrentDays > 0 || rule.NoncurrentVersionExpiration.NewerNoncurrentVersions > 0
 	expiresAll := rule.AllVersionsExpiration.Days > 0 || rule.DelMarkerExpiration.Days > 0
@@ -108,10 +108,16 @@ func harmOf(rule lifecycleRule, prefix string) string {
 		return ""
 	case expires || expiresOlder || expiresAll:
 		return "expires its files"
-	case slices.ContainsFunc(rule.classes, isFrozen):
-		return "moves its files to a class that must be restored before it is read"
+	}
+	for _, class := range rule.classes {
+		if !slices.Contains(readableClasses, class) && !slices.Contains(b.ReadableClasses, class) {
+			return fmt.Sprintf("moves its files to the class %q, which may have to be restored before it is read "+
+				"(if it need not be, list it in archive_readable_classes)", class)
+		}
 	}
 	return ""
 }
 
-func isFrozen(class string) bool { return class == "GLACIER" || class == "DEEP_ARCHIVE" }
+// readableClasses are the storage classes of AWS and Google from which a file can always be read at once. Any store
+// may invent others. INTELLIGENT_TIERING is left out, because a setting that nodes cannot see makes it freeze old files.
+var readableClasses = []string{"STANDARD", "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "NEARLINE", "COLDLINE"}
