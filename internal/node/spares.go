@@ -17,6 +17,7 @@ const spareReview = 10 * time.Second
 // could otherwise stop saving.
 func (rp *replica) keepSpares(round uint64, gateway sign.PublicKey, id batch.ID, spares []batch.Column) {
 	defer rp.metrics.stage("keep_spares", time.Now())
+	defer rp.writes.begin()() // an ack waits for this
 	rp.noteSpareFailure(rp.spares.Put(round, gateway, id, spares))
 }
 

@@ -61,7 +61,7 @@ func (k *Keeper) loadKeyFile() (*ratchet.File, error) {
 		k.Log.Error("key: the key file is lost; if it was only moved, put it back and restart, but never restore it from a backup", "error", err)
 		return &ratchet.File{ID: k.ID}, nil
 	case errors.Is(err, keyring.ErrOtherKind):
-		return nil, code.BadConfig.Errorf("key: %v; check `key` in the config file", err)
+		return nil, code.BadConfig.Errorf("key: %v; check `key` in the config file, or if this file has replaced the node's key, move it away", err)
 	case err != nil:
 		return nil, code.BadConfig.Errorf("key: %v; check the disk and the file's owner, and start again", err)
 	case key.ID != k.ID:

@@ -156,7 +156,8 @@ func TestANodeGoesOnBesideASectorThatCannotBeWritten(t *testing.T) {
 
 func TestAnotherKindOfKeyIsNotTakenForALostOne(t *testing.T) {
 	for content, refused := range map[string]bool{
-		"# public key: 00\n" + string(config.SigningSeed.Line([32]byte{1})): true, string(config.MemberSeed.Line([32]byte{1})): true, "junk": false,
+		"# public key: 00\n" + string(config.SigningSeed.Line([32]byte{1})): true, string(config.MemberSeed.Line([32]byte{1})): true,
+		`{"version": 1, "name": "the genesis of a ledger"}`: true, "junk": false, string(bytes.Repeat([]byte{0xa5}, 200)): false,
 	} {
 		path := filepath.Join(t.TempDir(), "key")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

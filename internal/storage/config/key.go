@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"regexp"
 	"runtime"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -53,16 +52,6 @@ func LoadSeed(path string, kind SeedKind) (seed [32]byte, heading []byte, err er
 			"check the path, or move the file aside and restore it from its backup. Delete nothing: the data that belongs to the key is still good", path)
 	}
 	return seed, heading, nil
-}
-
-// secretLine matches the prefix of every SeedKind.
-var secretLine = regexp.MustCompile(`SEALED-[A-Z]+-KEY-\d+-`)
-
-// HoldsSeed reports whether data has a secret line of any kind.
-func HoldsSeed(data []byte) bool {
-	content := text.Decode(data)
-	defer clear(content)
-	return secretLine.Match(content)
 }
 
 // trimLine drops the white space around a line, which editors and stores of secrets may change.

@@ -7,7 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
+	"tidewater.example/sealed/internal/base/text"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/ratchet"
@@ -28,7 +31,7 @@ const SpareName = "spare"
 const checksumSize = 8
 
 // ErrOtherKind means that a file is no lost key of a node, and must not be replaced as one.
-var ErrOtherKind = errors.New("it is another kind of key, such as a gateway's or a member's, and not a node's key file")
+var ErrOtherKind = errors.New("it is a file of text, such as a gateway's or a member's key, and not a node's key file")
 
 func twice(content []byte) []byte {
 	sum := digest.Sum(digest.KeyFile, content)
@@ -120,10 +123,20 @@ func readKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, good i
 	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
 		return nil, false, 0, fmt.Errorf("%s: %w", path, disk.ErrBlank)
 	}
-	if config.HoldsSeed(data) {
+	if isText(data) {
 		return nil, false, 0, fmt.Errorf("%s: %w", path, ErrOtherKind)
 	}
 	return nil, false, 0, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
+}
+
+// isText reports whether data is at least a token's length of text. Every other kind of key is, and so are a
+// ledger's documents. A node's key is random bytes, which no damage turns into that.
+func isText(data []byte) bool {
+	const least = 32
+	content := text.Decode(data)
+	defer clear(content)
+	isControl := func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }
+	return len(content) >= least && utf8.Valid(content) && !bytes.ContainsFunc(content, isControl)
 }
 
 // Gone reports whether an error of ReadKeyFile says that the key is lost. Any other may pass.
