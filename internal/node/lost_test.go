@@ -19,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/node/agenda"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/protocol/batch"
+	"tidewater.example/sealed/internal/protocol/handover"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/disk"
@@ -375,6 +376,8 @@ func TestAColumnIsLateByTheNodesOwnTimer(t *testing.T) {
 			n := bare(l, l.State.Committee.Seats[0].Key)
 			n.store = history
 			n.backfill.proof.complete.Store(true)
+			c := l.State.Committee
+			n.rotation.terms.add(&term{dealer: n.dealer, keys: new(handover.Keys), scope: l.State.Scope(c.Epoch), dealers: remote.Dealers(&switched{up: true}, c)})
 			expect := func(s *ledger.State, when string, want bool) {
 				n.view.Store(n.newView(s, nil, nil))
 				if n.backfill.takeStock(); n.backfill.holes.Load().stocked != want {
