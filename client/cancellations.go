@@ -20,11 +20,15 @@ const cancellationsFolder = "cancellations"
 // Package deal calls it. A profile that cannot be written to does not stop the cancellation.
 func (m *Member) NoteCancellation(deal [32]byte) {
 	dir := filepath.Join(m.profile, cancellationsFolder)
-	if m.profile == "" || m.mayHaveCancelled(deal) || plain.MakeDir(dir) != nil {
+	if m.profile == "" || m.mayHaveCancelled(deal) {
 		return
 	}
-	plain.GiveToFolderOwner(dir)
-	_ = plain.Create(filepath.Join(dir, digest.Hash(deal).String()), nil)
+	_ = plain.AsFolderOwner(dir, func() error {
+		if err := plain.MakeDir(dir); err != nil {
+			return err
+		}
+		return plain.Create(filepath.Join(dir, digest.Hash(deal).String()), nil)
+	})
 }
 
 func (m *Member) mayHaveCancelled(deal digest.Hash) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/internal/storage/member"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // A spool is the path of a file that keeps the pieces of an unfinished download, or is empty. Each piece has
@@ -20,7 +21,11 @@ func (s spool) keep(index int, piece []byte) {
 	if s == "" || len(piece) != member.PieceBytes {
 		return
 	}
-	f, err := os.OpenFile(string(s), os.O_WRONLY|os.O_CREATE, 0o600)
+	var f *os.File
+	err := plain.AsFolderOwner(string(s), func() (err error) {
+		f, err = os.OpenFile(string(s), os.O_WRONLY|os.O_CREATE, 0o600)
+		return err
+	})
 	if err != nil {
 		return
 	}

@@ -18,7 +18,10 @@ export function readText(path: string): string {
 
 /** Returns the file that a symbolic link leads to, which need not exist yet. Any other path is returned as it is. */
 export function target(path: string): string {
-  if (!lstatSync(path, { throwIfNoEntry: false })?.isSymbolicLink()) return path;
+  const link = lstatSync(path, { throwIfNoEntry: false });
+  if (!link?.isSymbolicLink()) return path;
+  // Node cannot write with another user's rights, as the command does. The link's owner may have aimed it at a file of root's.
+  if (process.geteuid?.() === 0 && link.uid !== 0) throw new SealedError("bad_config", `${path} is another user's link; run as that user`);
   // The system goes first, so that a loop is refused, and so is a link that it would not follow for this user.
   if (statSync(path, { throwIfNoEntry: false })) return realpathSync.native(path);
   return target(resolve(realpathSync.native(dirname(path)), readlinkSync(path)));

@@ -109,10 +109,14 @@ func Read(path string) (*List, error) {
 }
 
 // Create stores a member's first list durably. The file appears whole or not at all, and the error is fs.ErrExist if there is one.
-func (l *List) Create(path string) error { return plain.Create(path, checked(l)) }
+func (l *List) Create(path string) error {
+	return plain.AsFolderOwner(path, func() error { return plain.Create(path, checked(l)) })
+}
 
 // Replace is Create for a list that takes the place of another.
-func (l *List) Replace(path string) error { return plain.Replace(path, checked(l)) }
+func (l *List) Replace(path string) error {
+	return plain.AsFolderOwner(path, func() error { return plain.Replace(path, checked(l)) })
+}
 
 // readChecked decodes a file that ends in a CRC-32 of the rest.
 func readChecked(path string, v wire.Value) error {

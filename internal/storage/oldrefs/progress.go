@@ -32,7 +32,9 @@ func (p *Progress) Resume(path string) {
 }
 
 // Write stores the progress. The file appears whole or not at all.
-func (p *Progress) Write(path string) error { return plain.Replace(path, checked(p)) }
+func (p *Progress) Write(path string) error {
+	return plain.AsFolderOwner(path, func() error { return plain.Replace(path, checked(p)) })
+}
 
 // Code implements wire.Value.
 func (p *Progress) Code(c *wire.Codec) {

@@ -9,6 +9,3 @@ import (
 
 // CopyAccess does nothing on these systems, where a file takes its access from its folder.
 func CopyAccess(*os.File, fs.FileInfo) {}
-
-// GiveToFolderOwner does nothing on these systems, for the same reason.
-func GiveToFolderOwner(string) {}

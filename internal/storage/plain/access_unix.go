@@ -5,7 +5,6 @@ package plain
 import (
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 )
 
@@ -19,15 +18,4 @@ func CopyAccess(f *os.File, old fs.FileInfo) {
 	}
 	_ = f.Chmod(mode)
 	_ = f.Chown(int(owner.Uid), -1)
-}
-
-// GiveToFolderOwner gives a file or folder that root has just made to the owner of the folder that holds it. For any other user it does nothing.
-func GiveToFolderOwner(path string) {
-	if os.Geteuid() != 0 {
-		return
-	}
-	if folder, err := os.Stat(filepath.Dir(path)); err == nil {
-		owner := folder.Sys().(*syscall.Stat_t)
-		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // some file systems have no owners
-	}
 }

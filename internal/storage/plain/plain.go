@@ -66,3 +66,8 @@ func moveToNewName(from, to string, link func(from, to string) error) error {
 	}
 	return err
 }
+
+// AsFolderOwner is AsOwnerOf for a write to one file of a member's profile.
+func AsFolderOwner(path string, write func() error) error {
+	return AsOwnerOf([]string{filepath.Dir(path)}, write)
+}

@@ -129,7 +129,7 @@ func SetFirstCard(dir string, key sign.PublicKey) error {
 	if err := config.DecodeTOML(data, new(settings)); err != nil {
 		return code.BadConfig.Errorf("%s: %v; mend the file, or write first_card = '%v' into it by hand", path, err, key)
 	}
-	if err := plain.Replace(path, data); err != nil {
+	if err := plain.AsOwnerOf([]string{path}, func() error { return plain.Replace(path, data) }); err != nil {
 		return fmt.Errorf("setting first_card: %w", err)
 	}
 	return nil
@@ -157,6 +157,10 @@ func loadFormer(dir string) (former []*share.Keys, err error) {
 // ReplaceKey gives the profile the key of a new seed. The old key is kept among the former
 // ones, and is durable there before it is overwritten. The profile must then be loaded again.
 func (p *Profile) ReplaceKey(seed [32]byte) error {
+	return plain.AsOwnerOf([]string{filepath.Join(p.Dir, keyFile)}, func() error { return p.replaceKey(seed) })
+}
+
+func (p *Profile) replaceKey(seed [32]byte) error {
 	path, folder := filepath.Join(p.Dir, keyFile), filepath.Join(p.Dir, formerFolder)
 	unlock, err := plain.Lock(context.Background(), path)
 	if err != nil {

@@ -76,5 +76,6 @@ func AddRosterStart(path string, ledger digest.Hash, start RosterStart) error {
 	starts := slices.DeleteFunc(ReadRosterStarts(path, ledger), func(s RosterStart) bool { return s.Roster == start.Roster })
 	starts = append(starts, start)
 	content := wire.Marshal(&rosterStarts{ledger, starts[max(0, len(starts)-maxStarts):]})
-	return plain.Replace(path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	return plain.AsFolderOwner(path, func() error { return plain.Replace(path, content) })
 }

@@ -53,25 +53,29 @@ const nextSuffix = ".next"
 
 // A Folder is the Disk of a real folder, whose other files it leaves alone.
 //
-// What root makes there gets the owner of the folder that holds it, so that a command under sudo does not lock the member's own programs out.
+// Root writes there with the rights of its owner, or of the owner of the folder that holds it, so that a command under sudo does not lock the member's own programs out.
 type Folder string
 
 func (d Folder) path() string { return filepath.Join(string(d), FileName) }
 
 // Make durably makes the folder, unless it is there.
-func (d Folder) Make() error {
-	_, missing := os.Lstat(string(d))
-	if err := plain.MakeDir(string(d)); err != nil {
-		return err
-	}
-	if missing != nil {
-		plain.GiveToFolderOwner(filepath.Clean(string(d)))
-	}
-	return nil
+func (d Folder) Make() error { return d.asOwner(func() error { return plain.MakeDir(string(d)) }) }
+
+func (d Folder) asOwner(write func() error) error {
+	dir := filepath.Clean(string(d))
+	return plain.AsOwnerOf([]string{dir, filepath.Dir(dir)}, write)
 }
 
 // Lock implements Disk.
-func (d Folder) Lock(ctx context.Context, create bool) (File, func(), error) {
+func (d Folder) Lock(ctx context.Context, create bool) (file File, unlock func(), _ error) {
+	err := d.asOwner(func() (err error) {
+		file, unlock, err = d.lock(ctx, create)
+		return err
+	})
+	return file, unlock, err
+}
+
+func (d Folder) lock(ctx context.Context, create bool) (File, func(), error) {
 	if err := d.checkFile(create); err != nil {
 		return nil, nil, err
 	}
@@ -101,7 +105,7 @@ func (d Folder) checkFile(mayCreate bool) error {
 		return err
 	}
 	if _, err := os.Stat(string(d)); err != nil {
-		if err := d.Make(); err != nil {
+		if err := plain.MakeDir(string(d)); err != nil {
 			return err
 		}
 	}
@@ -115,15 +119,15 @@ func (d Folder) checkFile(mayCreate bool) error {
 }
 
 func create(path string) (*os.File, error) {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		plain.GiveToFolderOwner(path)
-	}
-	return f, err
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
 // Replace implements Disk.
 func (d Folder) Replace(locked File, fill func(io.Writer) error) error {
+	return d.asOwner(func() error { return d.replace(locked, fill) })
+}
+
+func (d Folder) replace(locked File, fill func(io.Writer) error) error {
 	next := d.path() + nextSuffix
 	old, err := os.Stat(d.path())
 	if err != nil {

@@ -46,12 +46,11 @@ func Leave(profile string, o *deal.Offer, party string) error {
 	path := filepath.Join(Folder(profile), o.Deal.String()+suffix)
 	data, err := json.Marshal(CommitmentOf(o.Deal, &o.Terms, party))
 	if err == nil {
-		err = plain.Replace(path, data)
+		err = plain.AsFolderOwner(path, func() error { return plain.Replace(path, data) })
 	}
 	if err != nil {
 		return fmt.Errorf("the profile's agent could not be told of the deal, so its limits would miss it: %w", err)
 	}
-	plain.GiveToFolderOwner(path)
 	return nil
 }
 
@@ -64,8 +63,8 @@ func Take(profile string, keep func(Commitment) error) error {
 		}
 		path := filepath.Join(Folder(profile), f.Name())
 		data, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-			continue // another call has kept it, or root's Leave has not returned
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // another call has kept it
 		} else if err != nil {
 			return err
 		}
