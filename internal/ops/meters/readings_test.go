@@ -301,6 +301,19 @@ func TestWhatTheReadingsCannotSettleIsNamed(t *testing.T) {
 	}
 }
 
+// The sham deals have the true one's terms, and some come before it, so that nothing but its buyer's name tells it from them.
+func TestManySmallShamDealsAreSharedWithLikeTrueOnes(t *testing.T) {
+	sales := make([]Sale, 50)
+	for i := range sales {
+		sales[i] = Sale{Position: uint64(i), Seller: "elm", Start: minute(0), End: minute(15), SignedWh: 10_000, BilledWh: 10_000}
+	}
+	for _, f := range Plan(Readings{"elm": {{Start: minute(0), End: minute(15), Wh: 10_000}}}, sales) {
+		if f.DeliveredWh() != 200 || f.isCrowdedOut() {
+			t.Fatalf("%+v", f)
+		}
+	}
+}
+
 func TestSharesAddUpToTheReadingsWhateverTheOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1000 {
