@@ -30,6 +30,8 @@ a race. Every run starts from the signed amounts, and ends by listing the deals 
 
 ## Reading the file
 
+This was the first reader, which [another](one-meaning.md) has replaced.
+
 A file is read in one way from top to bottom. Each decimal mark is tried on all rows, and so is each order of day and month. One cell such as `0,6` or `13/06/2027` rules the other way out.
 If both ways fit and differ, the command asks, with one exception: `1,255` kWh is taken to have three decimals if the separator agrees. Wh were at first guessed at too, which was [bug 1310](bugs/1310-three-decimals-of-wh-were-read-as-thousands.md). A first idea was to refuse fractions of a Wh, which would
 settle `1.250`, but it would read a meter that does give three decimals a thousand times too high.

@@ -17,6 +17,10 @@ type StaleShare struct {
 	Seller   string    `json:"seller"`
 	From     time.Time `json:"from"` // the span of those readings
 	To       time.Time `json:"to"`
+
+	// Begun says that the deal is listed for another cause: it has half of a later adjustment, whose other half may still be
+	// on its way. Its amount is in force until then, and only a still later adjustment rules that one out.
+	Begun bool `json:"begun,omitempty"`
 }
 
 // StaleShares returns those of a period's deals at its closing, by position, and fails as Statement does. The period must name no member.

@@ -41,7 +41,7 @@ func (c *statementCommand) unlessStale(print printer) printer {
 		for i := 0; err == nil && i < len(periods); i++ {
 			var found []office.StaleShare
 			found, err = o.StaleShares(ctx, office.Period{From: periods[i].From, To: periods[i].To, AsOf: asOf, Without: without})
-			stale = append(stale, found...)
+			stale = append(stale, slices.DeleteFunc(found, func(s office.StaleShare) bool { return s.Begun })...)
 		}
 		switch {
 		case errors.Is(err, errors.ErrUnsupported):

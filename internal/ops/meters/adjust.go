@@ -122,7 +122,7 @@ func (a *Adjuster) list(ctx context.Context, readings Readings) (sales []Sale, _
 		}
 		return nil
 	})
-	if err != nil || !slices.ContainsFunc(sales, func(s Sale) bool { return s.Revision > 0 }) {
+	if err != nil {
 		return sales, err
 	}
 	p.AsOf, p.Without = summary.AsOf, summary.Without

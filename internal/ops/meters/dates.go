@@ -152,7 +152,7 @@ func parseStamp(cell string, order DateOrder, isGiven bool) (stamp, error) {
 		return stamp{}, noTime
 	}
 	date, hour, minute, second, half, offset := parts[1], parts[2], parts[3], parts[4], strings.ToLower(parts[5]), parts[6]
-	if !isGiven && half == "" && strings.Contains(date, ".") && order == MonthFirst {
+	if !isGiven && half == "" && strings.Contains(date, ".") {
 		order = DayFirst
 	}
 	day, isDate := parseDate(date, order)

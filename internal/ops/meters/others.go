@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"tidewater.example/sealed/internal/protocol/committee"
 )
 
 // These are the names, as letters gives them, of the columns that say something of a reading, and the cells that do so in any column.
@@ -50,7 +52,9 @@ func (t *table) checkOthers() error {
 func (t *table) checkFor(name string) func(r *row, cell string) bool {
 	switch {
 	case slices.Contains(unitColumns, name):
-		return func(_ *row, cell string) bool { return letters(cell) != "w" } // checkUnits has the others
+		return func(_ *row, cell string) bool {
+			return !spelledUnits.MatchString(letters(cell)) || strings.HasPrefix(letters(cell), map[unit]string{wattHours: "watth", kilowattHours: "kilowatth"}[t.unit])
+		}
 	case slices.Contains(directionColumns, name):
 		return func(_ *row, cell string) bool { return !slices.Contains(consumption, letters(cell)) }
 	case slices.Contains(zoneColumns, name):
@@ -64,6 +68,13 @@ func (t *table) checkFor(name string) func(r *row, cell string) bool {
 	}
 	return nil
 }
+
+var (
+	// spelledUnits are those that checkUnits does not look for in every column.
+	spelledUnits = regexp.MustCompile(`^w$|watt`)
+	// statedUnit finds a unit in a title or a remark.
+	statedUnit = regexp.MustCompile(`(?i)\b(?:units?|einheit|in)\W+([kmg]?wh|[km]w)\b`)
+)
 
 var zoneShape = regexp.MustCompile(`^(UTC|GMT|[A-Z]{1,3}T$|[A-Z][a-z]+/[A-Z]|[-+]\d\d:)`)
 
@@ -111,6 +122,9 @@ func isEndOf(r *row, cell string) bool {
 // checkUnits refuses a record in which a cell is another unit than the energy's, unless that cell is plainly about another column.
 func (t *table) checkUnits(r *record, isReading bool) error {
 	for column, cell := range r.cells {
+		if !isReading && statedUnit.MatchString(cell) {
+			cell = statedUnit.FindStringSubmatch(cell)[1]
+		}
 		if len(cell) > len("[kvarh]") || isReading && t.isRead(column) || t.confirms(Columns) {
 			continue
 		}
@@ -181,10 +195,13 @@ func (t *table) checkTotals() error {
 		upTo[i+1] = tally{upTo[i].wh + r.Wh, i + 1}
 		ofMember[r.name] = tally{ofMember[r.name].wh + r.Wh, ofMember[r.name].rows + 1}
 	}
+	// A word with a capital is a label in some language if the file writes all its members' names in lower case.
+	hasStyledNames := slices.ContainsFunc(t.rows, func(r row) bool { return strings.ContainsFunc(r.cell(t.member), unicode.IsUpper) })
 	for i, s := range t.totals {
 		name, label := memberName(s.cell(t.member)), t.labelIn(s.record)
-		if hasKey(ofMember, name) && labelOf(s.cell(t.start)) == noLabel {
-			return s.errorf("has an energy, and %q is no time; give its start, or label it Total if it is one", s.cell(t.start))
+		mayBeName := hasKey(ofMember, name) || label == noLabel && committee.CheckName(name) == nil && (hasStyledNames || name == strings.Trim(s.cell(t.member), `="'`))
+		if mayBeName && labelOf(s.cell(t.start)) == noLabel {
+			return t.errNoStart(s.record)
 		}
 		if label == otherLabel {
 			continue

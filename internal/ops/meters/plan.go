@@ -22,7 +22,7 @@ type Sale struct {
 	SignedWh      int64
 	BilledWh      int64  // its amount in force
 	Revision      uint64 // of the adjustment that set that, or zero
-	IsStale       bool   // its seller's other deals have changed since that adjustment
+	IsStale       bool   // since then its seller's other deals have changed, or half of another adjustment was saved
 }
 
 // before returns the signed Wh that are due before a time, by the rule that statements use.

@@ -115,7 +115,7 @@ func letters(cell string) string {
 }
 
 // oppositeFlow matches a column beside which "delivered" may be what the grid delivered, as North American and Dutch meters have it.
-var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?(k?wh)?$`)
+var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?$|(received|returned|export|feedin|inject|einspeisung).*wh|wh.*(received|returned)`)
 
 func headerOf(r record) (h header, _ error) {
 	for _, cell := range r.cells {
@@ -163,19 +163,27 @@ func hasDigit(cell string) bool {
 	return strings.ContainsFunc(cell, func(r rune) bool { return r >= '0' && r <= '9' })
 }
 
+func (t *table) errNoStart(r record) error {
+	return r.errorf("has an energy, and %q is no time; give its start, or label it Total if it is one", r.cell(t.start))
+}
+
+// footerWords begin the lines that put the day of an export, or a count, where a reading has its start.
+var footerWords = regexp.MustCompile(`^(Exported|Generated|Created|Printed|Period|Date|Rows|Count|Page)$`)
+
 // take accounts for the header, or for a record below it.
 func (t *table) take(r record) error {
 	member, start, energy := r.cell(t.member), r.cell(t.start), r.cell(t.energy)
 	isTimed := hasDigit(start) && (timeShape.MatchString(start) || labelOf(start) == noLabel)
+	isFooter := energy == "" && (member == "" || strings.ContainsAny(member, " :") && !timeShape.MatchString(member) || footerWords.MatchString(member))
 	switch {
-	case isTimed && (member != "" || energy != ""):
+	case isTimed && !isFooter:
 		t.rows = append(t.rows, row{record: r, Reading: Reading{Line: r.line}})
 		return nil
 	case mayBeReading(r.text) && (t.hasNoTotalLabel(r) || !hasDigit(energy)):
 		return r.errorf("looks like a reading, but its cells are not in the header's columns; separate them by %q, and put them in the header's order", t.separator)
 	case hasDigit(energy) && !strings.HasPrefix(energy, "="):
-		if t.hasNoTotalLabel(r) && (timeShape.MatchString(member) || committee.CheckName(memberName(member)) == nil) {
-			return r.errorf("has an energy, and %q is no time; give its start, or label it Total if it is one", start)
+		if t.hasNoTotalLabel(r) && (timeShape.MatchString(member) || committee.CheckName(member) == nil) {
+			return t.errNoStart(r)
 		}
 		t.totals = append(t.totals, total{r, len(t.rows)})
 		return nil

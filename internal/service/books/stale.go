@@ -45,6 +45,7 @@ type sharing struct {
 	longest  int64                // of those
 	earliest int64                // of their adjustments
 	ended    []rival
+	begun    []office.StaleShare
 }
 
 // Stale gives each the deals of a period whose shares of a reading are out of date at its closing. The books must have reached through.
@@ -54,7 +55,7 @@ func (b *Books) Stale(ctx context.Context, p office.Period, through uint64, each
 	}
 	return b.tally(ctx, p, through, func(t *tally) error {
 		s := &sharing{ofSeller: make(map[string][]metered), reach: t.period, earliest: math.MaxInt64}
-		if err := t.scanChanged(ctx, t.period, s.note); err != nil || len(s.ofSeller) == 0 {
+		if err := t.scanChanged(ctx, t.period, s.note); err != nil {
 			return err
 		}
 		if err := t.meetRivals(ctx, s); err != nil {
@@ -67,9 +68,12 @@ func (b *Books) Stale(ctx context.Context, p office.Period, through uint64, each
 // note takes in a deal with those of its changes that count, which are in order.
 func (s *sharing) note(sold *sale, changes []change, counts func(int64) bool) {
 	stood := standingOf(sold, changes, counts)
-	if !stood.stands() || stood.revision == 0 {
+	if !stood.stands() {
 		s.noteEnded(sold, changes, counts)
 		return
+	}
+	if slices.ContainsFunc(changes, func(c change) bool { return c.kind == string(deal.KindAdjust) && c.revision > stood.revision }) {
+		s.begun = append(s.begun, office.StaleShare{Position: uint64(stood.accepted), Seller: sold.seller, From: utc(sold.start), To: utc(sold.end), Begun: true})
 	}
 	for _, c := range slices.Backward(changes) {
 		if c.kind != string(deal.KindAdjust) || c.revision != stood.revision || c.wh != stood.wh {
@@ -113,6 +117,9 @@ func (s *sharing) meet(r rival) {
 
 // meetRivals also looks beyond the period, as far as any reading reaches.
 func (t *tally) meetRivals(ctx context.Context, s *sharing) error {
+	if len(s.ofSeller) == 0 {
+		return nil
+	}
 	for _, beyond := range []span{{s.reach.from, t.period.from}, {t.period.to, s.reach.to}} {
 		if err := t.scanChanged(ctx, beyond, s.noteEnded); err != nil {
 			return err
@@ -188,7 +195,7 @@ func (t *tally) changedIn(v *view, class int64, starts, w span, each func(*sale,
 
 // emitStale goes by position.
 func (s *sharing) emitStale(each func(*office.StaleShare) error) error {
-	var stale []office.StaleShare
+	stale := s.begun
 	for seller, own := range s.ofSeller {
 		for _, m := range own {
 			if m.isStale {
@@ -196,7 +203,7 @@ func (s *sharing) emitStale(each func(*office.StaleShare) error) error {
 			}
 		}
 	}
-	slices.SortFunc(stale, func(a, b office.StaleShare) int { return cmp.Compare(a.Position, b.Position) })
+	slices.SortStableFunc(stale, func(a, b office.StaleShare) int { return cmp.Compare(a.Position, b.Position) })
 	for i := range stale {
 		if err := each(&stale[i]); err != nil {
 			return err
