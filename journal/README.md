@@ -225,6 +225,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [typescript](typescript.md) | A second client, what it showed the specification to lack, and how it spares a busy ledger. |
 | [a-market-that-works](a-market-that-works.md) | A market-maker for households, and a controller that was safe under kills but never finished. |
 | [meter-readings](meter-readings.md) | Five ways to lower a deal that was not delivered, and reading a spreadsheet without guessing. |
+| [one-meaning](one-meaning.md) | A reader that accounts for every row and cell, how stale shares are found, and why no rule stops a sham deal. |
 | [agent](agent.md) | HTTP for any language: a queue above the outbox, draining 40,000 of them, and fitting a controller. |
 | [a-controllers-limits](a-controllers-limits.md) | Limits over all of a member's open offers, an offer's fate, and a key that changes under a running agent. |
 | [documents](documents.md) | Bringing the manual from 91,000 words to 51,000, and where each kind of fact went. |
