@@ -15,10 +15,14 @@ With one of four dealers down, salvage gave 1 of 11 trades. The drill had hidden
 
 A locked block was first a source like any other, asked at every height. That reads every signing record once for each receipt, and the guide asks for a receipt from every member. It is now asked only when no folder has the next block. A receipt of another block still shows a fork, when its position is reached.
 
-The seeded test builds folders as the rules of the cover leave them, after random absences and write-offs, with or without the last seal. It is a model of a dealer's disk, and runs no dealer. A third place would escape it, so the testers' comparison with restarted dealers remains the judge.
+The seeded test builds folders as the rules of the cover leave them, after random absences and write-offs, with or without the last seal. It is a model of a dealer's disk, and runs no dealer, so a third place would escape it.
+The rule was therefore also tried on real processes. Seven dealers, three of them 50 ms away, were killed and restarted at random under load, and then all at once. Each of the 35 sets of three folders had to give every trade that had a receipt.
+In three runs, with 328 such trades, all 105 sets did. With release 0.4.0, 25 of 35 sets failed in one run.
 
-**A missing block still ends the run.** Later blocks of the same epoch prove themselves, and those of a later one could be proven by the chain key. But the missing block may have held a decree, a write-off or the closing of an epoch, and the walk from genesis is what keeps retired keys from filling a gap with a branch of their own.
-Every node and every archive has every block, so losing one takes the loss of all copies, where losing a batch takes only two thirds of the pools. It was not attempted.
+**A missing block** was first left to end the run, for fear that retired keys could fill the gap. They gain nothing by it: the first block after the gap must be sealed by the committee from before the gap, and all its copies must agree, which is what any other block is held to.
+So a gap within an epoch now costs only its own trades, which the operator must give up by name. A decree in the gap is lost with it, so the books may not know of a write-off, and then refuse a closing that names it.
+Blocks with no trades are passed without being named, and salvage says how many. The drill had expected folders without their archives to fail at block 1. They now fail at the first gap that has trades, still before position 1, because nodes keep every closing block.
+A gap that takes the block which closes an epoch still ends the run ([1520](bugs/1520-salvage-stops-at-a-missing-closing-block.md)).
 
 ## Salvaged books went past the office's checks
 

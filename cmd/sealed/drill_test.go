@@ -292,10 +292,10 @@ func (d *drill) salvage() {
 		}
 	}
 	for reason, command := range map[string]string{
-		"and it takes":          base + strings.Join(parts[1:], "") + bothKeys + "left/*",
-		"no_audit_key":          withParts + "left/*",
-		"good columns of":       whole + allButOnePool,
-		"good copy of block 1,": whole + "left/n*", // the archives have the first blocks
+		"and it takes":                  base + strings.Join(parts[1:], "") + bothKeys + "left/*",
+		"no_audit_key":                  withParts + "left/*",
+		"good columns of":               whole + allButOnePool,
+		"which follows position 0, but": whole + "left/n*", // the archives have the first blocks
 	} {
 		if out := d.fails(reason, command); out != "" {
 			d.Errorf("%s has opened %s", command, out)

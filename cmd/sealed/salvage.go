@@ -83,6 +83,9 @@ func (c *salvageCommand) describeEnd(end *salvage.End, roster *client.Roster) {
 	}
 	fmt.Fprintf(os.Stderr, "The history ends at position %d, in block %d of %s, under roster %d.\n",
 		end.Last(), end.Height, time.UnixMilli(int64(end.TimeMs)).UTC().Format(time.RFC3339), end.Roster.Number)
+	if end.Missing > 0 {
+		fmt.Fprintf(os.Stderr, "No folder has %d of its blocks, so any write-off in those is unknown. Add the operators' archives if you can.\n", end.Missing)
+	}
 	if end.Cut != nil {
 		fmt.Fprintf(os.Stderr, "It may have gone on, with more trades and a later roster: %v\n", end.Cut)
 	}

@@ -107,15 +107,19 @@ type job struct {
 	err      error // a fault of this program
 }
 
+// blank returns a trade with no more than a block's header says of it.
+func (b sealedBlock) blank(position uint64) *client.Trade {
+	return &client.Trade{Entry: client.Entry{Position: position, Time: time.UnixMilli(int64(b.Header.TimeMs)).UTC()}, Roster: b.Header.Roster}
+}
+
 func (j *job) run() {
 	defer close(j.done)
 	entry, first := &j.block.Body.Entries[j.entry], j.block.FirstOf(j.entry)
 	m := j.manifest()
-	saved := time.UnixMilli(int64(j.block.Header.TimeMs)).UTC()
 	var indexes []int
 	for index, position := range entry.Positions(first) {
 		indexes = append(indexes, index)
-		t := &client.Trade{Entry: client.Entry{Position: position, Time: saved}, Roster: j.block.Header.Roster}
+		t := j.block.blank(position)
 		if m != nil {
 			t.ID = m.ID(index)
 		}

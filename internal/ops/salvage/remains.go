@@ -40,6 +40,7 @@ type Remains struct {
 	spares    []spareColumns
 	locks     lockedBlocks
 	volumes   volumes
+	givenUp   ledger.Spans // the trades whose blocks may be missing
 
 	// The highest block that any folder shows a sign of, and that folder.
 	claimed  uint64

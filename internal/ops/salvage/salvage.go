@@ -51,6 +51,7 @@ func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end End,
 		}
 	}
 	p.Remains.locks.addSeals(p.Receipts)
+	p.Remains.givenUp = p.Without
 	if len(p.Keys.Grantees) > 0 {
 		p.Keys.Audit = slices.Concat(p.Keys.Audit, p.Remains.auditSecrets(ctx, p.Genesis, p.Keys.Grantees))
 	}
@@ -67,6 +68,7 @@ func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end End,
 			end.Cut = err
 			break
 		}
+		r.passGap(end.End(), b)
 		end.add(b.Block)
 		if end.Trades > 0 {
 			r.traded = end.Height
@@ -104,6 +106,19 @@ func (r *run) unreached(end *ledger.Header) error {
 			"give the latest receipt of every member with --receipt, or give --to %[1]d if you have learned from them that none has a later one", last)
 	}
 	return nil
+}
+
+// passGap queues the trades of the blocks that are missing before b, from a position on. They get the time of b.
+func (r *run) passGap(first uint64, b sealedBlock) {
+	if first == b.Header.First {
+		return
+	}
+	j := &job{block: b, lock: new(lock), unlisted: true, unopened: code.Damaged.Errorf("its block is missing"), done: make(chan struct{})}
+	close(j.done)
+	for position := first; position < b.Header.First; position++ {
+		j.trades = append(j.trades, b.blank(position))
+	}
+	r.queue = append(r.queue, j)
 }
 
 // begin starts a job for each entry of a block that has trades to salvage.
@@ -162,14 +177,14 @@ func (r *run) report(ctx context.Context, j *job, t *client.Trade) error {
 		return nil
 	}
 	for ; len(r.Receipts) > 0 && r.Receipts[0].Position == t.Position; r.Receipts = r.Receipts[1:] {
+		receipt := r.Receipts[0]
 		if j.unlisted {
-			t.ID = r.Receipts[0].ID
-		}
-		if receipt := r.Receipts[0]; receipt.ID != t.ID || receipt.Height != j.block.Header.Height {
+			t.ID, t.Time = receipt.ID, receipt.Time
+		} else if receipt.ID != t.ID || receipt.Height != j.block.Header.Height {
 			return code.BadReceipt.Errorf("position %d has trade %v in block %d, but a receipt has trade %v there, in block %d; the order has forked, or that receipt is forged",
 				t.Position, t.ID, j.block.Header.Height, receipt.ID, receipt.Height)
 		}
-		r.receipted = j.block.Header.Height
+		r.receipted = receipt.Height
 	}
 	if j.unopened != nil {
 		if !r.isExcused(ctx, j, t.Position) {
