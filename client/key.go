@@ -106,6 +106,15 @@ func unwrapKey(key string) string {
 	}
 }
 
+// CheckQuotes refuses a bare key that is still in quotes, because what lies between them is not escaped as a quoted string must be.
+// Its caller may mean the key without them, which is another. An order that has its trade under such a key keeps it.
+func CheckQuotes(key string) error {
+	if len(key) < 2 || key[0] != '"' || key[len(key)-1] != '"' {
+		return nil
+	}
+	return code.Malformed.Errorf("the key %+.80q is in quotes, but has a backslash or a quote inside that is not escaped; give it without the quotes", key)
+}
+
 func isPadding(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) }
 
 // invisible leaves out the joiners, which some scripts need inside words.

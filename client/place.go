@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/sale"
+	"tidewater.example/sealed/internal/storage/oldrefs"
 )
 
 // Place saves an order, unless its key has a trade, and returns the receipt of the one trade that the key has. The ledger
@@ -147,7 +148,7 @@ func (p *placement) place(ctx context.Context) (*Receipt, error) {
 		return nil, refusal{err}
 	}
 	if isOld {
-		p.id = old
+		p.id = old.ID
 		return p.answerOld(ctx, old)
 	}
 	p.id = p.slot.ID()
@@ -181,7 +182,7 @@ func (p *placement) place(ctx context.Context) (*Receipt, error) {
 }
 
 // readKey checks the key, unless the list of old references has it. Earlier builds took any text as a reference.
-func (p *placement) readKey() (old ID, isOld bool, _ error) {
+func (p *placement) readKey() (old oldrefs.Entry, isOld bool, _ error) {
 	text := p.order.Reference
 	spellings := []string{text}
 	var invalid error
@@ -194,9 +195,9 @@ func (p *placement) readKey() (old ID, isOld bool, _ error) {
 	}
 	p.listed = true
 	for _, spelling := range spellings {
-		id, found, listed, err := p.member.oldTrade(spelling)
+		e, found, listed, err := p.member.oldTrade(spelling)
 		if found || err != nil {
-			return id, found, err
+			return e, found, err
 		}
 		p.listed = p.listed && listed
 	}
@@ -206,7 +207,7 @@ func (p *placement) readKey() (old ID, isOld bool, _ error) {
 	if invalid == nil {
 		p.slot = p.member.ledger.slot(p.member.keys, p.key)
 	}
-	return ID{}, false, invalid
+	return old, false, invalid
 }
 
 // prove brings the Ledger's newest header up to the tip. If the key is not ripe at that, only because
@@ -338,6 +339,14 @@ func (p *placement) draft(ctx context.Context, b basis) (*share.Draft, error) {
 	body, err := p.order.steadyBody(m.Address(), to)
 	if err == nil {
 		err = sale.CheckBody(body, m.Address().Sign, to.Sign)
+	}
+	if err == nil {
+		err = CheckQuotes(p.key.text)
+	}
+	if err == nil && p.intent == toSave {
+		err = m.checkNotOld(p.key, to, body)
+	} else if err == nil {
+		err = m.checkNotOld(p.key, Address{}, nil) // a withdrawal must not succeed either
 	}
 	if err == nil && p.order.Check != nil {
 		err = p.order.Check(ctx)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/fate"
+	"tidewater.example/sealed/internal/storage/oldrefs"
 )
 
 // answerSlot returns the answer that the trade in a card's slot gives. It returns nothing for one that was saved after the
@@ -43,8 +45,8 @@ func (p *placement) answerSlot(ctx context.Context, saved *Receipt, card Card) (
 }
 
 // answerOld returns the answer that a trade on the list of old references gives.
-func (p *placement) answerOld(ctx context.Context, id ID) (*Receipt, error) {
-	m := p.member
+func (p *placement) answerOld(ctx context.Context, old oldrefs.Entry) (*Receipt, error) {
+	m, id := p.member, old.ID
 	saved, err := m.savedOrAbsent(ctx, id)
 	if err == nil && saved == nil {
 		err = refusal{code.Damaged.Errorf("the list of old references names trade %v, which is not saved; restore that list from a backup", id)}
@@ -69,7 +71,12 @@ func (p *placement) answerOld(ctx context.Context, id ID) (*Receipt, error) {
 		f.trade.From.Read = card.Read
 	}
 	saved.Repeated = true
-	return p.conclude(ctx, saved, f, at)
+	receipt, err := p.conclude(ctx, saved, f, at)
+	if err == nil && old.Doubt == oldrefs.Freed && !strings.HasPrefix(p.order.Reference, ownKeys) {
+		err = code.Replayed.Errorf("the key has trade %v, an equal order whose slip was deleted under an earlier build. That freed the reference, "+
+			"but a key now names one order for ever; if this order is a new one, give it a new key", id)
+	}
+	return receipt, err
 }
 
 // examine reads a key's trade. It fails only if a later try could read it.

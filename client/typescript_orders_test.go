@@ -299,6 +299,8 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 	list := &oldrefs.List{Ledger: w.Genesis.ID(), Member: "ann", Entries: []oldrefs.Entry{
 		{Mark: oldrefs.MarkOf(fmt.Sprintf("\ufeff%q\r\n", "gro\u0308\u00dfe \"1\"")), ID: saved[0].ID()}, {Mark: oldrefs.MarkOf(references[1]), ID: saved[1].ID()},
 		{Mark: oldrefs.MarkOf("at:noon"), ID: saved[1].ID()},
+		{Mark: oldrefs.MarkOf("freed"), ID: saved[1].ID(), Doubt: oldrefs.Freed},
+		{Mark: oldrefs.OrderMark("bob", []byte("unnamed")), ID: saved[1].ID(), Doubt: oldrefs.Unnamed},
 	}}
 	slices.SortFunc(list.Entries, func(a, b oldrefs.Entry) int { return bytes.Compare(a.Mark[:], b.Mark[:]) })
 	path := filepath.Join(profile, oldrefs.File)
@@ -310,6 +312,16 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 		ts.answers(g, order, uint64(i+1), "")
 	}
 	ts.answers(g, placing(profile, "order"), 4, "")
+
+	// An order that may be an old one, or may be new, is refused.
+	freed, unnamed := placing(profile, "freed"), placing(profile, "unnamed")
+	freed.Body, unnamed.Body = saved[1].Body, []byte("unnamed")
+	ts.answers(g, freed, 2, code.Replayed)
+	ts.answers(g, unnamed, 0, code.LostKey)
+	partial := g.install(ann)
+	must(t, (&oldrefs.List{Ledger: list.Ledger, Member: "ann", From: 2}).Create(filepath.Join(partial, oldrefs.File)))
+	ts.answers(g, placing(partial, "unlisted"), 0, code.LostKey)
+	ts.answers(g, placing(profile, `"PLANT\order"`), 0, code.Malformed)
 
 	// It also took texts that are no keys now.
 	ts.answers(g, placing(profile, "at:noon"), 2, code.Replayed)

@@ -19,11 +19,11 @@ type UpgradeOptions struct {
 	// Outboxes are the folders of the member's outboxes from earlier builds, besides those that its profile knows.
 	Outboxes []string
 
-	// From is the position at which the search begins. It is the owner's word that the outboxes still hold
-	// the slip of every earlier trade whose reference may come again. A reference whose slip is lost can then be saved twice.
+	// From is the position at which the search begins. Earlier trades are then known only by their slips, and one may be lost.
+	// So from then on a key with no time that the list lacks is refused with ErrLostKey, and new orders need dated keys.
 	//
-	// That spares 140 bytes of download for each earlier trade of the ledger. It is off because only the owner knows that
-	// no slip was lost. Set it if the ledger is too long to search. See journal/member-upgrade.md.
+	// That spares 140 bytes of download for each earlier trade of the ledger. It is off because of that
+	// refusal. Set it if the ledger is too long to search. See journal/member-upgrade.md.
 	From uint64
 
 	// The next three let an upgrade finish that would otherwise refuse. They are off because each gives up, for some references,
@@ -31,7 +31,7 @@ type UpgradeOptions struct {
 
 	// AcceptReused goes on though a reference stood for several orders. It then names the latest that was saved, for ever.
 	AcceptReused bool
-	// AcceptWrittenOff goes on though trades of the member are written off. Unless a slip names such a trade, its reference counts as new.
+	// AcceptWrittenOff goes on though trades of the member are written off. Unless slips name them all, new orders need dated keys.
 	AcceptWrittenOff bool
 	// AcceptDamaged goes on though slips are damaged whose trades the search has not found. Their references count as new.
 	AcceptDamaged bool
@@ -110,12 +110,13 @@ func (m *Member) upgrade(ctx context.Context, options UpgradeOptions) (*UpgradeR
 			return m.reportUnneeded()
 		}
 	}
-	slips, err := m.oldSlips(options.Outboxes)
+	slips, through, err := m.oldSlips(options.Outboxes)
 	if err != nil {
 		return nil, err
 	}
+	evidence := oldrefs.Evidence{Slips: slices.Clone(slips), Through: through, Before: before}
 	if before != nil { // the slips that it was made from may be gone
-		for _, e := range before.Entries {
+		for _, e := range before.References() {
 			slips = append(slips, oldrefs.Slip{Path: m.old.path, Mark: &e.Mark, ID: e.ID})
 		}
 	}
@@ -134,7 +135,7 @@ func (m *Member) upgrade(ctx context.Context, options UpgradeOptions) (*UpgradeR
 		return nil, err
 	}
 
-	list.Entries = outcome.Entries
+	list.Entries = oldrefs.WithDoubts(outcome, search.sorted(), evidence)
 	for _, s := range outcome.Unsent {
 		list.Unsent = append(list.Unsent, s.ID)
 	}
@@ -152,7 +153,7 @@ func (m *Member) upgrade(ctx context.Context, options UpgradeOptions) (*UpgradeR
 // mayFindMore reports whether a search with these options could add to a list.
 func (m *Member) mayFindMore(list *oldrefs.List, options UpgradeOptions) bool {
 	searchesEarlier := options.From > 0 && options.From < list.From
-	return searchesEarlier || len(options.Outboxes) > 0 || m.hasUnsearchedKey(list)
+	return searchesEarlier || options.From == 1 && list.MayLack() || len(options.Outboxes) > 0 || m.hasUnsearchedKey(list)
 }
 
 // newOldList proves that the ledger has version 4, so that no old reference can get another trade.
@@ -179,17 +180,17 @@ func (m *Member) newOldList(ctx context.Context, from uint64) (_ *oldrefs.List, 
 	return list, end, nil
 }
 
-// oldSlips reads the outboxes that the profile knows, and those that are given.
-func (m *Member) oldSlips(given []string) (slips []oldrefs.Slip, err error) {
+// oldSlips reads the outboxes that the profile knows, and those that are given. Through is as in oldrefs.Evidence.
+func (m *Member) oldSlips(given []string) (slips []oldrefs.Slip, through uint64, err error) {
 	var dirs []string
 	if m.profile != "" {
 		if dirs, err = oldrefs.Outboxes(m.profile); err != nil {
-			return nil, code.BadConfig.Errorf("listing the profile's outboxes: %v", err)
+			return nil, 0, code.BadConfig.Errorf("listing the profile's outboxes: %v", err)
 		}
 	}
 	for _, dir := range given {
 		if info, err := os.Stat(dir); err != nil || !info.IsDir() {
-			return nil, code.BadConfig.Errorf("outbox: %s is not a folder; give the folder that an earlier build kept its slips in", dir)
+			return nil, 0, code.BadConfig.Errorf("outbox: %s is not a folder; give the folder that an earlier build kept its slips in", dir)
 		}
 	}
 	seen := make(map[string]bool)
@@ -201,11 +202,11 @@ func (m *Member) oldSlips(given []string) (slips []oldrefs.Slip, err error) {
 		}
 		more, err := oldrefs.ReadSlips(dir)
 		if err != nil {
-			return nil, code.BadConfig.Errorf("reading an old outbox: %v", err)
+			return nil, 0, code.BadConfig.Errorf("reading an old outbox: %v", err)
 		}
-		slips = append(slips, more...)
+		slips, through = append(slips, more...), max(through, oldrefs.StampedThrough(dir))
 	}
-	return slips, nil
+	return slips, through, nil
 }
 
 // withoutStrangers leaves out, and counts, the drafts that none of a name's cards has signed for this ledger.
@@ -232,8 +233,8 @@ func needsWord(o oldrefs.Outcome, options UpgradeOptions) error {
 	}
 	if len(o.WrittenOff) > 0 && !options.AcceptWrittenOff {
 		reasons = append(reasons, fmt.Sprintf("Trades of this member are written off, so their references cannot be read: %s. "+
-			"A repeat of one whose slip is lost would be saved as a new trade. "+
-			"Wait for them to return, or, if you will not repeat them, add --accept-written-off (AcceptWrittenOff in Go).", someOf(o.WrittenOff)))
+			"Unless slips name them all, any key with no time may be a repeat of one, and will be refused. "+
+			"Wait for them to return, or give new orders dated keys and add --accept-written-off (AcceptWrittenOff in Go).", someOf(o.WrittenOff)))
 	}
 	if len(o.Damaged) > 0 && !options.AcceptDamaged {
 		var paths []string
@@ -278,7 +279,7 @@ func (m *Member) reportAgain(list *oldrefs.List) (*UpgradeReport, error) {
 	if len(list.Unsent) == 0 {
 		return m.reportOn(list, nil), nil
 	}
-	slips, err := m.oldSlips(nil)
+	slips, _, err := m.oldSlips(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -288,7 +289,7 @@ func (m *Member) reportAgain(list *oldrefs.List) (*UpgradeReport, error) {
 }
 
 func (m *Member) reportOn(list *oldrefs.List, unsent []oldrefs.Slip) *UpgradeReport {
-	report := &UpgradeReport{References: len(list.Entries), LostKeys: list.Unsearched}
+	report := &UpgradeReport{References: len(list.References()), LostKeys: list.Unsearched}
 	for _, s := range unsent {
 		to, _ := m.ledger.Roster().ByKey(s.Draft.To.Sign)
 		_, taken := list.Entry(*s.Mark)

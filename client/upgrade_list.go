@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -93,11 +94,36 @@ func (m *Member) hasUnsearchedKey(list *oldrefs.List) bool {
 }
 
 // oldTrade returns the trade that an order's key had before version 4, in any spelling. Without haveList, nothing is known of any key.
-func (m *Member) oldTrade(key string) (id ID, found, haveList bool, err error) {
+func (m *Member) oldTrade(key string) (e oldrefs.Entry, found, haveList bool, err error) {
 	list, err := m.oldList()
 	if list == nil || m.hasUnsearchedKey(list) {
-		return id, false, false, err
+		return e, false, false, err
 	}
-	id, found = list.Find(append([]string{key}, Spellings(key)...))
-	return id, found, true, nil
+	e, found = list.Find(append([]string{key}, Spellings(key)...))
+	return e, found, true, nil
+}
+
+// ownKeys begins the keys that the SDK and the agent derive from an offer or a deal. Such a key never stood for two orders, and a second trade under it adds nothing.
+const ownKeys = "sealed/"
+
+// checkNotOld refuses an order whose key the list lacks, if an earlier build may have saved it all the same.
+// No earlier build made dated keys, so they are how a caller says that its order is new.
+func (m *Member) checkNotOld(key orderKey, to Address, body []byte) error {
+	if key.dated || strings.HasPrefix(key.text, ownKeys) {
+		return nil
+	}
+	list, err := m.oldList()
+	if list == nil {
+		return err
+	}
+	const advice = "If the order is new, give it a dated key, as `sealed key` prints"
+	card, _ := m.ledger.Roster().ByKey(to.Sign)
+	if equal, listed := list.Entry(oldrefs.OrderMark(card.Name, body)); listed {
+		return code.LostKey.Errorf("an earlier build saved an equal order as trade %v, under a reference that is not known and may be this one. %s", equal.ID, advice)
+	}
+	if list.MayLack() {
+		return code.LostKey.Errorf("an earlier build may have saved an order under this key, since the member's upgrade has not read all its trades. "+
+			"%s. `sealed member upgrade --from 1` reads them", advice)
+	}
+	return nil
 }

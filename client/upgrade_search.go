@@ -219,7 +219,8 @@ func (s *oldSearch) examine(ctx context.Context, id ID) (oldrefs.Trade, error) {
 	if err != nil {
 		return t, err
 	}
-	t.Standing = oldrefs.Binding
+	to, _ := m.ledger.Roster().ByKey(result.Trade.To.Sign)
+	t.Standing, t.Order = oldrefs.Binding, oldrefs.OrderMark(to.Name, result.Trade.Body)
 	if at.number() == 0 { // earlier builds held a trade to no roster until one was ordered
 		return t, nil
 	}

@@ -62,6 +62,9 @@ func ProposeOnce(ctx context.Context, m *client.Member, key string, terms Terms)
 	if err != nil {
 		return nil, err
 	}
+	if err := client.CheckQuotes(key); err != nil {
+		return nil, err
+	}
 	terms.Expires, err = ExpiryUnder(m, key, terms.Expires)
 	if err != nil {
 		return nil, err

@@ -23,11 +23,11 @@ type memberUpgrade struct {
 	Timeout time.Duration `default:"1m" help:"How long to keep trying while the ledger does not answer. Running the command again goes on where it stopped."`
 
 	// From spares the search of a long ledger. See client.UpgradeOptions for what it gains, and why it is off.
-	From uint64 `placeholder:"POSITION" help:"Search only from here. This is your word that the outboxes hold the slips of all earlier trades: a reference whose slip is lost could be saved twice."`
+	From uint64 `placeholder:"POSITION" help:"Search only from here. Earlier trades are then known only by their slips, so new orders need dated keys."`
 
 	// See client.UpgradeOptions for what these gain, why they are off, and when to turn them on.
 	AcceptReused     bool `help:"Go on though references were used for several orders. Each then names its latest trade for ever."`
-	AcceptWrittenOff bool `help:"Go on though trades of the member are written off. Unless a slip names one, its reference counts as new."`
+	AcceptWrittenOff bool `help:"Go on though trades of the member are written off. Unless slips name them all, new orders need dated keys."`
 	AcceptDamaged    bool `help:"Go on though slips are damaged. Their references count as new."`
 }
 
@@ -72,7 +72,7 @@ func explainUpgrade(w io.Writer, report *client.UpgradeReport) {
 	}
 	if report.Unnamed > 0 {
 		fmt.Fprintf(w, "%d of the member's trades have no reference that is known, as is right for any that was saved without one. "+
-			"If release 0.1.0 saved some through another outbox, run this again with --outbox.\n", report.Unnamed)
+			"An equal order under a key with no time is refused. If release 0.1.0 saved some through another outbox, run this again with --outbox.\n", report.Unnamed)
 	}
 	if report.ForeignSlips > 0 {
 		fmt.Fprintf(w, "%d slips are of another member or ledger, and were left out.\n", report.ForeignSlips)

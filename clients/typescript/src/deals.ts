@@ -8,7 +8,7 @@ import type { Headers } from "./headers.js";
 import type { Address, Keys } from "./keys.js";
 import { acceptanceIn, acceptanceOf, type Offer, offerDigest, signOffer } from "./offer.js";
 import { type Office, ranked } from "./offices.js";
-import { formatTime, keyTime, parseOrderKey } from "./orderkey.js";
+import { ensureNotQuoted, formatTime, keyTime, parseOrderKey } from "./orderkey.js";
 import type { Orders, Placed } from "./orders.js";
 import type { Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
@@ -47,6 +47,7 @@ export class Deals {
 
   async propose({ key, expires, ...chosen }: Proposal, rest: Deadline): Promise<Offer> {
     const parsed = parseOrderKey(key);
+    ensureNotQuoted(key);
     this.orders.ensureNotOfPredecessor(parsed); // on this ledger the same terms would be a second deal
     // Signing makes no call, so only the maker's own clock has judged the key's time, which cannot show the offer to be new.
     const { keyMark } = this.orders;

@@ -58,3 +58,8 @@ export function parseOrderKey(text: string): OrderKey {
   const ms = keyTime(text)?.getTime();
   return ms === undefined ? { text, birth: UNDATED } : { text, birth: birthAt(ms / 1000), ripensMs: ms - KEY_LEAD_MS };
 }
+
+/** Refuses a key in quotes, whose caller may mean the key without them. An order that has its trade under such a key keeps it. */
+export function ensureNotQuoted(key: string) {
+  ensure(!/^".*"$/s.test(key), "malformed", "the key is in quotes; give it without them");
+}

@@ -12,7 +12,7 @@ import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
 import { acceptanceIn } from "./offer.js";
 import { OldReferences } from "./oldrefs.js";
 import type { Options } from "./options.js";
-import { KEY_LEAD_MS, type OrderKey, parseOrderKey } from "./orderkey.js";
+import { ensureNotQuoted, KEY_LEAD_MS, type OrderKey, parseOrderKey } from "./orderkey.js";
 import { headerOf, type Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
 import type { Period, Roster } from "./roster.js";
@@ -112,8 +112,16 @@ export class Orders {
   async place(given: Intent<string>, rest: Deadline): Promise<Placed> {
     // The list is asked before the key is checked, since earlier releases took any text as a reference.
     const list = this.#oldReferences();
-    const oldId = typeof given.key === "string" && list?.find(given.key);
-    if (oldId) return this.#judgeOld(given, oldId, rest);
+    const old = typeof given.key === "string" && list?.find(given.key);
+    if (old) {
+      const placed = await this.#judgeOld(given, old.id, rest);
+      if (!old.freed) return placed;
+      throw new FinalError(
+        "replayed",
+        "that is an equal order whose reference an earlier release freed; a new order needs a new key",
+        placed,
+      );
+    }
 
     const order = { ...given, key: parseOrderKey(given.key) };
     this.ensureNotOfPredecessor(order.key);
@@ -250,6 +258,9 @@ export class Orders {
     const [keys, { ledger }] = [this.keys[0], this.proofs.verifier];
     const sign = (to: Address, body: Bytes) =>
       parseDraft(ledger, draftIn(keys.slot(ledger, order.key.birth, order.key.text), keys, ledger, to, body)) as Draft;
+    ensureNotQuoted(order.key.text);
+    const old = order.key.ripensMs === undefined ? this.#oldReferences() : undefined;
+    if (order.to === undefined) old?.ensureNew(order.key.text);
     if (order.to === undefined) return sign(new Keys(randomBytes(32)).address, Uint8Array.of(0));
     const to = roster.address(nameOf(order.to, roster) ?? "", header.roster.number);
     ensure(
@@ -263,6 +274,7 @@ export class Orders {
       "malformed",
       "the order's body differs from call to call, so no repeat would be known",
     );
+    old?.ensureNew(order.key.text, { to: nameOf(order.to, roster)!, body });
     return sign(to, ableToSettle(body, keys.address.sign, to.sign));
   }
 

@@ -27,6 +27,7 @@ type Trade struct {
 	Standing Standing
 	Marked   bool // the trade was read, and carries the mark of its reference
 	Mark     share.Mark
+	Order    share.Mark // the OrderMark of a trade that was read, and is Binding
 }
 
 // An Outcome is what a member's trades and slips come to.

@@ -47,26 +47,27 @@ type List struct {
 
 // An Entry is the trade of one reference.
 type Entry struct {
-	Mark share.Mark
-	ID   share.ID
-	Void bool // the trade is known to bind nobody
+	Mark  share.Mark
+	ID    share.ID
+	Void  bool  // the trade is known to bind nobody
+	Doubt Doubt // of a trade that may bind
 }
 
-// Find returns the trade of the first of a reference's spellings that has one. A trade that may bind goes before any that does not.
-func (l *List) Find(spellings []string) (id share.ID, found bool) {
+// Find returns the entry of the first of a reference's spellings that has one. A trade that may bind goes before any that does not.
+func (l *List) Find(spellings []string) (first Entry, found bool) {
 	if len(l.Entries) == 0 {
-		return id, false
+		return first, false
 	}
 	for _, spelling := range spellings {
 		e, listed := l.Entry(MarkOf(spelling))
 		switch {
 		case listed && !e.Void:
-			return e.ID, true
+			return e, true
 		case listed && !found:
-			id, found = e.ID, true
+			first, found = e, true
 		}
 	}
-	return id, found
+	return first, found
 }
 
 // Entry returns that of a mark.
@@ -82,7 +83,19 @@ func (l *List) Entry(mark share.Mark) (_ Entry, listed bool) {
 func (e *Entry) Code(c *wire.Codec) {
 	c.Fixed(e.Mark[:])
 	c.Fixed(e.ID[:])
-	c.Bool(&e.Void)
+	var state uint8 // a build that knows only 0 and 1 calls the list damaged, and so ignores no doubt
+	if e.Void {
+		state = 1
+	} else if e.Doubt != NoDoubt {
+		state = 1 + uint8(e.Doubt)
+	}
+	c.U8(&state)
+	if state > 1+uint8(Unread) {
+		c.Fail("an entry is of no known kind")
+	}
+	if c.Decoding() {
+		e.Void, e.Doubt = state == 1, Doubt(max(state, 1)-1)
+	}
 }
 
 // Code implements wire.Value.

@@ -83,7 +83,7 @@ func TestASpellingThatMayBindGoesBeforeOneThatDoesNot(t *testing.T) {
 	trades[0].Standing = Void
 	list := List{Entries: Decide(trades, nil).Entries}
 	for want, spellings := range [][]string{{"none"}, {"none", "void"}, {"void", "first", "second"}, {"second", "first"}} {
-		if id, found := list.Find(spellings); id != (share.ID{byte(want)}) || found != (want > 0) {
+		if id, found := list.Find(spellings); id.ID != (share.ID{byte(want)}) || found != (want > 0) {
 			t.Errorf("%q give %v, %v", spellings, id, found)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // ProgressSuffix, after the name of a list, names the file of a search that has not made that list yet.
 const ProgressSuffix = ".progress"
 
-const progressVersion = 1
+const progressVersion = 2
 
 // Progress is how far a search of the ledger has come. Losing it only makes the search begin again.
 type Progress struct {
@@ -53,4 +53,5 @@ func (t *Trade) Code(c *wire.Codec) {
 	c.U8((*uint8)(&t.Standing))
 	c.Bool(&t.Marked)
 	c.Fixed(t.Mark[:])
+	c.Fixed(t.Order[:])
 }
