@@ -127,6 +127,10 @@ func (p *play) addNode(number, seat int) process {
 	must(sealed("operator", "init", "--dir", dir, "--name", operator))
 	must(sealed("operator", "add-node", "--dir", dir, "--name", name, "--address", n.Address))
 	writeFile(filepath.Join(dir, "genesis.json"), must(os.ReadFile(p.path("genesis.json"))))
+	const inMemory = "allow_folders_in_memory = true\n" // which a cluster has if it was founded there
+	if strings.Contains(string(must(os.ReadFile(p.all[0].file("config.toml")))), inMemory) {
+		writeFile(n.file("config.toml"), append([]byte(inMemory), must(os.ReadFile(n.file("config.toml")))...))
+	}
 	writeFile(n.Log, nil)
 	writeFile(n.file("pid"), nil)
 	check(p.decree(p.record, "add-node", "--descriptor", filepath.Join(dir, "descriptor.json"), "--seat", seat))

@@ -15,11 +15,13 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tidewater.example/sealed/internal/ops/devnet"
+	"tidewater.example/sealed/internal/storage/disk/ondisk"
 )
 
 func TestMain(m *testing.M) {
 	// Under the race detector, each of hundreds of commands would idle for a second at its exit.
 	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	ondisk.Temp()
 	testscript.Main(m, map[string]func(){"sealed": main, "submit-by-address": submitByAddress})
 }
 

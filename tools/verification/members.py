@@ -93,6 +93,10 @@ def replace(at):
     for i, old in enumerate(dead):
         new, address = f"new{i}", f"{host}:{9000 + i}"
         must("operator", "add-node", "--dir", f"{work}/newcomer", "--name", new, "--address", address)
+        in_memory = "allow_folders_in_memory = true\n"  # which a cluster has if it was founded there
+        if in_memory in open(f"{cluster}/processes/n0/config.toml").read():
+            with open(f"{work}/newcomer/{new}/config.toml", "a") as config:
+                config.write(in_memory)
         decree(0, "replace-node", "--descriptor", f"{work}/newcomer/descriptor.json", old, new)
         node = subprocess.Popen([sealed, "node", "--config", f"{work}/newcomer/{new}/config.toml"], stdout=subprocess.DEVNULL, stderr=open(f"{work}/{new}.log", "w"))
         record["replaced"][old] = dict(name=new, address=address, pid=node.pid)

@@ -82,6 +82,7 @@ func (c stock) startClone(of devnet.Process, loot []byte) clone {
 	path := filepath.Join(dir, "config.toml")
 	c.must(os.WriteFile(filepath.Join(dir, "key"), loot, 0o600))
 	c.must(config.Write(path, config.Node{Process: config.Process{Genesis: c.GenesisPath(), Key: "key", Listen: k.Address}, ID: of.Key, Dir: "data"}))
+	c.must(devnet.AllowInMemory(path))
 	cmd := exec.Command(program(), "node", "--config", path)
 	c.must(cmd.Start())
 	c.t.Cleanup(func() {
