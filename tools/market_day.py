@@ -157,7 +157,9 @@ def check_deals(surplus: dict[Slot, int]) -> dict[Slot, int]:
     """Reads the whole ledger with no office, and returns the price of each deal."""
     records = [json.loads(line) for line in sealed("settle --profile members/settlement").splitlines()]
     deals = [record["deal"] for record in records if record["kind"] == "deal"]
-    others = Counter((record["kind"], record["author_name"], record["to_name"]) for record in records if record["kind"] != "deal")
+    pledges = sum(record["kind"] == "refused" for record in records)  # the market's agent saves one for each offer, which binds nobody
+    require(pledges == len(deals), f"{len(deals)} offers took {pledges} pledges")
+    others = Counter((record["kind"], record["author_name"], record["to_name"]) for record in records if record["kind"] not in ("deal", "refused"))
     greetings = Counter(pair for house in houses for pair in (("other", house, "market"), ("other", "market", house)))
     require(others == greetings, f"besides the deals and one greeting each way, the ledger has {others - greetings}, and lacks {greetings - others}")
     sold, prices = {}, {}
@@ -166,7 +168,7 @@ def check_deals(surplus: dict[Slot, int]) -> dict[Slot, int]:
         require((house, deal["start"]) not in sold, f"{house} has two trades for {deal['start']}")
         sold[house, deal["start"]], prices[house, deal["start"]] = sign * deal["amount_wh"], deal["price_millionths_per_kwh"]
     require(sold == {slot: wh for slot, wh in surplus.items() if wh}, "some house has traded more or less than its forecast")
-    print(f"{len(deals)} deals in as many trades, and {others.total()} trades to join. No house sold more than its surplus.", flush=True)
+    print(f"{len(deals)} deals in as many trades, with a pledge each, and {others.total()} trades to join. No house sold more than its surplus.", flush=True)
     return prices
 
 
