@@ -6,6 +6,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,6 +28,10 @@ func (m *Member) WithOffices(list ...Office) *Member {
 	return &asking
 }
 
+// ErrUnknownFate comes with ErrUnavailable if an acceptance can no longer be saved in time, and no office has said
+// whether another has been. The order leaves its outbox, and its caller repeats it.
+var ErrUnknownFate = errors.New("the offer's fate is unknown")
+
 // officeTime is the longest that one office is waited for.
 const officeTime = 5 * time.Second
 
@@ -41,8 +46,8 @@ func (m *Member) acceptedElsewhere(ctx context.Context, offer fate.Offer) (_ *Re
 	}
 	receipt, ended, err := m.askOffices(ctx, offer)
 	if err != nil {
-		return nil, false, code.UnknownFate.Errorf("this request cannot accept the offer any more, but it is not known whether another has (%v); "+
-			"repeat it, and do not trade that energy again meanwhile", err)
+		unknown := code.Unavailable.Errorf("this request cannot accept the offer any more, and no office has said whether another did (%v); repeat it, and do not trade that energy again meanwhile", err)
+		return nil, false, fmt.Errorf("%w (%w)", unknown, ErrUnknownFate)
 	}
 	return receipt, ended, nil
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/quorum"
@@ -365,4 +366,33 @@ func (g *grid) removeMember(name string) {
 	r := g.withNewKeys(name, 0)
 	r.Cards = r.Cards[:len(r.Cards)-1]
 	g.enact(r)
+}
+
+func TestAGatewaySeesTheSameCallsWhateverAnOffersFate(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	accepted, open := g.offerToAnn(time.Now().Add(time.Hour)), g.offerToAnn(time.Now().Add(2*time.Hour))
+	g.saveOffer(g.install(1), accepted)
+	apart := newFake(t, g.World, "apart") // so that the office's own calls are not counted
+	l, err := client.Connect(g.Genesis, client.Options{Roster: g.inForce, Gateways: []client.Gateway{apart.Gateway}})
+	g.must(err)
+	t.Cleanup(l.Close)
+	contact, _ := g.runOfficeAs(l.Member(readtest.Settlement), filepath.Join(t.TempDir(), "books.db"))
+	call := g.serveAgent(g.installWith(client.Office(contact)))
+	tips := func(offer *deal.Offer) int {
+		before := g.calls(api.GatewayServiceTipProcedure)
+		if call("GET /v1/offers/"+offer.Deal.String(), "", nil, nil) != 200 {
+			return 0
+		}
+		return g.calls(api.GatewayServiceTipProcedure) - before
+	}
+	// The agent also proves the tip while it counts its deals, which can make one pair equal by chance, but not five in a row.
+	equal := 0
+	repeatUntil(t, "both offers took as many proofs of the tip", func() bool {
+		equal++
+		if n := tips(accepted); n == 0 || n != tips(open) {
+			equal = 0
+		}
+		return equal == 5
+	})
 }

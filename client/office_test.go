@@ -100,12 +100,16 @@ func (g *grid) runOffice() (office.Contact, *meteredListener) {
 }
 
 func (g *grid) runOfficeOn(database string) (office.Contact, *meteredListener) {
+	return g.runOfficeAs(g.member(settlementSeed), database)
+}
+
+func (g *grid) runOfficeAs(m *client.Member, database string) (office.Contact, *meteredListener) {
 	ctx := g.t.Context()
 	b, err := books.Open(ctx, database, g.Genesis.ID())
 	g.must(err)
 	raw, err := net.Listen("tcp", "127.0.0.1:0")
 	g.must(err)
-	listener, m := &meteredListener{Listener: raw}, g.member(settlementSeed)
+	listener := &meteredListener{Listener: raw}
 	proofs := g.t.TempDir()
 	var running sync.WaitGroup
 	running.Go(func() {

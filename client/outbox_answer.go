@@ -28,7 +28,7 @@ func IsRefusal(err error) bool {
 	_, pending := errors.AsType[*PendingError](err)
 	// A card that is not in force looks no key up, so its order may be saved, and waits for a profile that can tell.
 	ownCard := errors.Is(err, errOwnCardRetired) || errors.Is(err, errOwnCardUnlisted)
-	return !pending && !ownCard && code.Of(err).Refuses() || errors.Is(err, errBodyLost)
+	return !pending && !ownCard && code.Of(err).Refuses() || errors.Is(err, errBodyLost) || errors.Is(err, ErrUnknownFate)
 }
 
 // A disposal is what becomes of an entry after an attempt.

@@ -176,8 +176,8 @@ func TestAnotherOrderUnderAWaitingKeyIsRefusedAndReplacesNothing(t *testing.T) {
 	_, o := g.start(profile)
 	_, submitted := o.SubmitTo(ctx, "order", "bob", always([]byte("changed")))
 	_, added := o.Add(ctx, client.Request{Reference: `"order"`, To: "ann", Body: body})
-	for _, err := range []error{submitted, added} {
-		if !errors.Is(err, client.ErrUnavailable) || client.IsFinal(err) || g.trades() > 0 {
+	for err, want := range map[error]error{submitted: client.ErrReplayed, added: client.ErrUnavailable} { // Add cannot ask the ledger
+		if !errors.Is(err, want) || client.IsFinal(err) || g.trades() > 0 {
 			t.Errorf("another order gives %v", err)
 		}
 	}

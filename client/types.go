@@ -77,7 +77,6 @@ const (
 	ErrUnauthenticated = code.Unauthenticated // the gateways refuse the member's token
 	ErrReplayed        = code.Replayed        // the order's key has a different trade, whose receipt comes with the error
 	ErrEnded           = code.Ended           // the order's key has a trade that binds nobody, so the order needs a new key
-	ErrUnknownFate     = code.UnknownFate     // a request cannot accept its offer, and no office has said whether another did
 	ErrLostKey         = code.LostKey         // the order may have been saved with a former key that the member lacks
 	ErrTooEarly        = code.TooEarly        // the order's key is dated over ten minutes ahead of the ledger
 	ErrNeedsUpgrade    = code.NeedsUpgrade    // the member is from before version 4, and has not run Upgrade

@@ -248,3 +248,4 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [node-parts](node-parts.md) | Splitting a type of 52 fields and 182 methods into nine parts, and why four would not do. |
 | [backups-of-the-office](backups-of-the-office.md) | Why a copy of the office's file was empty and its restore unsafe, and how a log is tied to its file. |
 | [places-that-keep-history](places-that-keep-history.md) | How a node tells a nested, linked, mistyped, volatile or frozen archive from one that will last, and what it still cannot see. |
+| [an-offers-fate](an-offers-fate.md) | One function for an offer's fate, why a refusal asks an office, and what it costs to keep a lost disk from making two deals. |

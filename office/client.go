@@ -154,11 +154,7 @@ func call[End, Item any](ctx context.Context, c *Client, path string, request an
 
 // anotherMayServe reports whether an error may be that of one office, and not of the request.
 func anotherMayServe(err error) bool {
-	switch code.Of(err) {
-	case code.Unavailable, code.Overloaded, code.Unauthenticated, code.UnknownMember, code.BadConfig, code.Damaged:
-		return true
-	}
-	return false
+	return code.Of(err).CallsForAnotherOffice()
 }
 
 func callAt[End, Item any](ctx context.Context, c *Client, office Contact, path string, request any, each func(*Item) error) (*End, error) {

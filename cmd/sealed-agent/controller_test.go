@@ -270,6 +270,9 @@ func TestAnotherRequestUnderItsKeyTakesNoAcceptancePastTheLimits(t *testing.T) {
 	taker.call(202, "POST /v1/deals?wait=0", queued, signOffline(t, c.ProfileDir("m0"), "m1", 2))
 	taker.call(202, "POST /v1/trades?to=nobody&wait=0", key, "x")
 	taker.setLimits("max_wh_per_quarter = 5999")
-	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=0", key, offer)
-	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=0", queued, offer)
+	for _, key := range []string{key, queued} { // with no ledger, either may be the repeat of a saved acceptance
+		if problem := taker.refuses(503, "unavailable", "POST /v1/deals?wait=0", key, offer); !strings.Contains(problem.Message, "over_limit") {
+			t.Errorf("the acceptance is refused with %q", problem.Message)
+		}
+	}
 }

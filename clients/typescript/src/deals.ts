@@ -124,7 +124,7 @@ export class Deals {
     }
   }
 
-  /** An offer can be accepted under any number of keys, and only an office knows of them all. It throws unknown_fate if none can say. */
+  /** An offer can be accepted under any number of keys, and only an office knows of them all. It throws unavailable if none can say. */
   async #acceptedElsewhere(offer: Offer, rest: Deadline): Promise<Placed | undefined> {
     let failure: unknown = "the member knows of no office; give it the option offices";
     try {
@@ -138,7 +138,7 @@ export class Deals {
     }
     const why = failure instanceof Error ? failure.message : failure;
     throw new SealedError(
-      "unknown_fate",
+      "unavailable",
       `this request cannot accept the offer any more, but it is not known whether another has (${why}); ` +
         "repeat it, and do not trade that energy again meanwhile",
     );

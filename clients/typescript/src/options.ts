@@ -22,7 +22,7 @@ export interface Options {
   oldReferences?: () => Bytes | undefined;
   /**
    * Returns the offices that are asked whether an offer was accepted under another key, before accept calls it expired.
-   * With none, that error is unknown_fate. openProfile sets it.
+   * With none, that error is unavailable. openProfile sets it.
    */
   offices?: () => Office[];
   /** The text of genesis.json, from a source that you trust. */

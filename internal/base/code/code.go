@@ -38,7 +38,6 @@ const (
 	BadOffer        Code = "bad_offer"       // an offer is damaged or altered, or its key is not its maker's
 	ExpiredOffer    Code = "expired_offer"   // an offer's deadline has passed
 	ForeignOffer    Code = "foreign_offer"   // an offer is meant for another member or ledger
-	UnknownFate     Code = "unknown_fate"    // a request cannot accept its offer, and no office has said whether another did
 	BadInbox        Code = "bad_inbox"       // the ledger contradicts a page of an office's inbox
 	ExpiredCursor   Code = "expired_cursor"  // an office no longer keeps the proof of a trade after a watch's cursor
 	BadConfig       Code = "bad_config"      // a flag, file or key is wrong

@@ -29,7 +29,6 @@ var traits = map[Code]trait{
 	ForeignOffer:  refuses | unsaved,
 	UnknownMember: refuses | unsaved | needsSetup | anotherOffice | lastsAtOffice,
 	LostKey:       refuses,
-	UnknownFate:   refuses,
 
 	BadConfig:    blocks | needsSetup | anotherOffice | lastsAtOffice,
 	Damaged:      blocks | needsSetup | anotherOffice,

@@ -23,7 +23,7 @@ type acceptor struct {
 	Under string `json:"under,omitempty"` // the order's; empty in the records of earlier builds, which used the offer's reference
 }
 
-var errBeingAccepted = client.ErrUnavailable.Errorf("another request is accepting this offer, which counts once, and the ledger has not answered it yet; repeat either for the outcome")
+var errBeingAccepted = client.ErrReplayed.Errorf("another request is accepting this offer, which counts once; repeat that one for the outcome")
 
 // accept needs no key, since an offer names its own acceptance. But only a key says that a repeat is a retry, which gets the receipt with no error.
 func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
@@ -40,7 +40,8 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	if other, busy := a.accepting.LoadOrStore(request.Offer.Reference, key); !busy {
 		defer a.accepting.Delete(request.Offer.Reference)
 	} else if other != key {
-		return nil, errBeingAccepted
+		request.Reference = cmp.Or(key, request.Reference)
+		return a.lookUpOr(ctx, request, leastLookup, errBeingAccepted)
 	}
 	request.Reference, err = a.claim(ctx, request, key)
 	if err != nil {

@@ -95,7 +95,9 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 	for {
 		entry, err := a.add(ctx, r)
 		behindWithdrawal := err != nil && entry.Withdrawal
-		if err != nil && !behindWithdrawal {
+		if err != nil && !behindWithdrawal && entry.Key != "" { // another order waits under the key
+			return a.lookUpOr(ctx, r, leastLookup, client.ErrKeyWaiting(entry.Key))
+		} else if err != nil && !behindWithdrawal {
 			return a.lookUpOr(ctx, r, leastLookup, err)
 		}
 		result := a.await(ctx, a.queue.track(entry), until)
@@ -195,6 +197,11 @@ func (a *Agent) lookUpOr(ctx context.Context, r client.Request, wait time.Durati
 		return nil, refusal
 	}
 	receipt, err := a.lookUpWithin(ctx, r, wait)
+	// The repeat of a saved request gets neither of these, and only the ledger can say that this is none.
+	deniesOrder := errors.Is(refusal, client.ErrReplayed) || problemOf(refusal).Code == errOverLimit
+	if receipt == nil && deniesOrder && !errors.Is(err, client.ErrUnknownID) && !client.IsRefusal(err) {
+		return nil, client.ErrUnavailable.Errorf("the request is refused (%v), unless it repeats a saved one, which could not be learned (%v)", refusal, err)
+	}
 	if receipt == nil {
 		return nil, refusal
 	}
