@@ -46,7 +46,6 @@ After the loss, the agent must sign the same terms again and refuse any others. 
 A withdrawal would have served as the pledge, but it is in its author's inbox, where every controller would have met it. So the pledge's author is a key that follows from the terms. No inbox has it, and a repeat checks the terms by the author's tag, with no read.
 
 **It is the dearest cure here.** A deal between agents is now two trades and two calls, and every offer that lapses is one. Offers need the ledger. Statements count pledges among the refused trades. Positions move, so the tutorial's closing became `--as-of 4`.
-MEASURED
 The command and the SDKs save no pledge. They never promised to refuse other terms, and their deals are still one call.
 
 ## What is left
