@@ -3,18 +3,26 @@ package client_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
 	"tidewater.example/sealed/internal/protocol/ledger"
+	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/office"
 )
@@ -69,5 +77,106 @@ func TestAClosingMayNameAsManySpansAsAreWrittenOff(t *testing.T) {
 	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 8000}}})
 	if answer := ask(); !strings.HasPrefix(answer, `{"end":`) {
 		t.Errorf("the answer is %s", answer)
+	}
+}
+
+func TestAStatementTurnsToTheOfficeThatHasATradeWhichIsWrittenOff(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	early := g.streamingOffice(sqlite(t))
+	early.fill(endingNow{g.member(settlementSeed)})
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	g.setBoth(vice{relays: func(*read.Query) quorum.Seats { return 1 }})
+	early.start()
+	lacking, _ := g.runOffice()
+	closed := someDay
+	closed.AsOf, closed.Without = 1, office.None
+	for _, p := range []office.Period{closed, someDay} {
+		o := office.New(g.member(settlementSeed), lacking, office.Contact{Address: early.address, Priority: 1})
+		if summary, err := o.Statement(within(t, ample), p, nil); err != nil || summary.Lost != 0 {
+			t.Errorf("the statement of %+v ends with %+v and %v", p, summary, err)
+		}
+	}
+}
+
+// fakeOffice ends every answer with one line.
+func (g *grid) fakeOffice(line string) office.Contact {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, line) }))
+	server.TLS = pin.Server(readtest.Settlement.Signer())
+	server.StartTLS()
+	g.t.Cleanup(server.Close)
+	return office.Contact{Address: server.Listener.Addr().String()}
+}
+
+func TestNoClosingLeavesOutATradeThatIsNotWrittenOff(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	p := someDay
+	p.Without = "1"
+	o := office.New(g.member(settlementSeed), g.fakeOffice(`{"end":{"as_of":1,"without":"1","through":1,"still_without":"1","lacks":"1"}}`))
+	if summary, err := o.Statement(within(t, ample), p, nil); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("the statement ends with %+v and %v", summary, err)
+	}
+}
+
+func TestCallsLeaveAnOfficeThatHangsOrCannotConfirmAndStayWithTheNext(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	const hung = "hung:1"
+	unsure, well := g.fakeOffice(`{"code":"unconfirmed"}`), g.fakeOffice(`{"end":{}}`)
+	unsure.Priority, well.Priority = 1, 2
+	var dialled []string
+	var earlier *office.Client
+	for range 2 {
+		o := office.New(g.member(eveSeed), office.Contact{Address: hung}, unsure, well)
+		o.GoOnFrom(earlier)
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			dialled = append(dialled, address)
+			if address != hung {
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}
+			near, far := net.Pipe()
+			t.Cleanup(func() { far.Close() })
+			return near, nil
+		}
+		_, err := inbox(within(t, ample), o)
+		g.must(err)
+		earlier = o
+	}
+	if want := []string{hung, unsure.Address, well.Address, well.Address}; len(dialled) < len(want) || !slices.Equal(dialled[:len(want)], want) {
+		t.Errorf("the calls went to %v, and not to %v", dialled, want)
+	}
+}
+
+func TestTheClosingOfAnEmptyLedgerRepeatsAndLeadsToCorrections(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	contact, _ := g.runOffice()
+	ctx, o, p := within(t, ample), office.New(g.member(settlementSeed), contact), someDay
+	closed, err := o.Statement(ctx, p, nil)
+	g.must(err)
+	g.Trade(1, 100)
+	p.AsOf, p.Without = closed.AsOf, closed.Without
+	if s, err := o.Review(ctx, p, nil); err != nil || s.AsOf != 0 || s.Through != 1 {
+		t.Errorf("the corrections end with %+v and %v", s, err)
+	}
+	p.Through, p.StillWithout = closed.Through, closed.StillWithout
+	if s, err := o.Review(ctx, p, nil); err != nil || *s != *closed {
+		t.Errorf("the corrections to another empty closing end with %+v and %v", s, err)
+	}
+}
+
+func TestACorrectionForTheLastHourOf9999CanBeWrittenInAnyZone(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	const far = `{"item":{"kind":"deal","seller":"ann","buyer":"bob","delivery_start":"9999-12-31T23:00:00Z","delivery_end":"9999-12-31T23:15:00Z"}}`
+	o := office.New(g.member(settlementSeed), g.fakeOffice(far+"\n"+`{"end":{"without":"none","still_without":"none","lacks":"none"}}`))
+	var written bytes.Buffer
+	p := office.Days(time.Date(9999, time.December, 1, 0, 0, 0, 0, time.UTC), 2, 0, time.FixedZone("east", 3600))
+	err := o.Corrections(within(t, ample), p, func(k *office.Correction) error { return json.NewEncoder(&written).Encode(k) })
+	if err != nil || !strings.Contains(written.String(), "9999-12-31T23:15:00Z") {
+		t.Errorf("the corrections are %s, and end with %v", &written, err)
 	}
 }

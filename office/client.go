@@ -4,7 +4,7 @@
 // with no call to a gateway, and fails over between offices by itself.
 //
 // [Client.Inbox] and [Client.Statement] first have a quorum of dealers say where the ledger ends, and get an answer for
-// every trade up to there or an error. They ask each office at most once, so after client.ErrUnavailable it is for the
+// every trade up to there or an error. They begin at the office that answered last, and ask each at most once, so after client.ErrUnavailable it is for the
 // caller to try again. This package links no database driver.
 package office
 
@@ -15,9 +15,13 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
+	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -29,7 +33,7 @@ import (
 // A Client is one member's way to the offices. It is safe for concurrent use.
 type Client struct {
 	// Wait is how long a call waits for an office that is behind the ledger, or silent. It starts at 30 seconds.
-	// While another office is left to try, a connection has only 3 seconds to open.
+	// While another office is left to try, a connection has only 3 seconds to open and prove its key.
 	Wait time.Duration
 	// OnGap, unless nil, is told of any gap, before an inbox yields its first trade.
 	OnGap func(Gap)
@@ -39,20 +43,42 @@ type Client struct {
 	member   *client.Member
 	contacts []Contact // in the order in which they are tried
 
-	disclosing *sync.Mutex // an inbox checks many trades at once, and an office takes few calls of one member
+	answered   *atomic.Pointer[Contact] // the office that answered last, at which the next call begins
+	disclosing *sync.Mutex              // an inbox checks many trades at once, and an office takes few calls of one member
 }
 
 // New returns a client of one or more offices. It makes no connection yet.
 func New(m *client.Member, contact Contact, others ...Contact) *Client {
 	card, _ := m.Ledger().Roster().ByKey(m.Address().Sign)
 	contacts := rank(append([]Contact{contact}, others...), cmp.Or(card.Name, m.Address().Sign.String()))
-	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, disclosing: new(sync.Mutex)}
+	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, answered: new(atomic.Pointer[Contact]), disclosing: new(sync.Mutex)}
+}
+
+// GoOnFrom has c begin its calls at the office that has answered an earlier client, which may be nil. It is for a
+// program that opens a client for each use, and must come before that use.
+func (c *Client) GoOnFrom(earlier *Client) {
+	if earlier != nil {
+		c.answered = earlier.answered
+	}
+}
+
+// inOrder returns the offices in the order in which a call tries them.
+func (c *Client) inOrder() []Contact {
+	first := c.answered.Load()
+	if first == nil || !slices.Contains(c.contacts, *first) {
+		return c.contacts
+	}
+	return withFirst(c.contacts, *first)
+}
+
+func withFirst(offices []Contact, first Contact) []Contact {
+	return append([]Contact{first}, slices.DeleteFunc(slices.Clone(offices), func(o Contact) bool { return o == first })...)
 }
 
 // at returns a copy of c that asks one office alone.
 func (c *Client) at(office Contact) *Client {
 	only := *c
-	only.contacts = []Contact{office}
+	only.contacts, only.answered = []Contact{office}, new(atomic.Pointer[Contact])
 	return &only
 }
 
@@ -98,8 +124,20 @@ func (o Contact) refusal(err error) error {
 	return code.Unavailable.Errorf("the office does not answer: %s", code.Sanitize(err.Error()))
 }
 
+// A try is one turn of an office in a call.
+type try struct {
+	office Contact
+	hasty  bool // another office is left, so this one has only pin.DialTimeout to take the connection and prove its key
+}
+
+// A slowHandshake is the failure of a hasty try whose office took the connection. That office may be hung, or only busy.
+type slowHandshake struct{ error }
+
+func (e slowHandshake) Unwrap() error { return e.error }
+
 // post sends a request on a connection of its own.
-func (c *Client) post(ctx context.Context, office Contact, path string, request any) (*http.Response, error) {
+func (c *Client) post(ctx context.Context, t try, path string, request any) (*http.Response, error) {
+	office := t.office
 	owner, err := c.member.Resolve(ctx, office.Member)
 	if err != nil {
 		return nil, err
@@ -113,21 +151,29 @@ func (c *Client) post(ctx context.Context, office Contact, path string, request 
 		return nil, code.BadConfig.Errorf("the office's address: %v", err)
 	}
 	silence := max(c.Wait, 3*officeapi.Heartbeat)
-	toConnect := pin.DialTimeout // an office that is lost with its site must leave time for the next
-	if office == c.contacts[len(c.contacts)-1] {
-		toConnect = silence
+	toConnect := silence
+	if t.hasty {
+		toConnect = pin.DialTimeout
 	}
+	var slow atomic.Bool
 	transport := &http.Transport{
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 		DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, toConnect)
+			defer cancel()
 			conn, err := c.dial(ctx, address, toConnect)
 			if err != nil {
 				return nil, err
 			}
-			return pin.Handshake(ctx, watchedConn{conn, silence}, address, c.settings(owner))
+			proven, err := pin.Handshake(ctx, watchedConn{conn, silence}, address, c.settings(owner))
+			slow.Store(t.hasty && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)))
+			return proven, err
 		},
 	}
 	response, err := transport.RoundTrip(post)
+	if slow.Load() {
+		return nil, slowHandshake{office.refusal(err)}
+	}
 	if err != nil {
 		return nil, office.refusal(err)
 	}
@@ -138,18 +184,43 @@ func (c *Client) post(ctx context.Context, office Contact, path string, request 
 const maxFrame = 1<<20 + 3*officeapi.MaxSetBytes
 
 // call passes on the items of one answer, and returns its end. It turns to the next office if one fails before its first item.
-func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (end *End, err error) {
+func call[End, Item any](ctx context.Context, c *Client, path string, request any, each func(*Item) error) (*End, error) {
+	return callAmong[End](ctx, c, c.inOrder(), path, request, each)
+}
+
+func callAmong[End, Item any](ctx context.Context, c *Client, offices []Contact, path string, request any, each func(*Item) error) (end *End, _ error) {
 	begun := false
-	for _, office := range c.contacts {
-		end, err = callAt[End](ctx, c, office, path, request, func(item *Item) error {
+	err := c.inTurn(ctx, offices, func(t try) (another bool, err error) {
+		end, err = callAt[End](ctx, c, t, path, request, func(item *Item) error {
 			begun = true
 			return each(item)
 		})
-		if begun || ctx.Err() != nil || !anotherMayServe(err) {
+		return !begun && anotherMayServe(err), err
+	})
+	return end, err
+}
+
+// inTurn asks offices until one needs no other, and remembers it if it has answered.
+// If all fail, the first that was only slow to prove its key is given the whole wait.
+func (c *Client) inTurn(ctx context.Context, offices []Contact, ask func(try) (another bool, _ error)) (err error) {
+	var tries []try
+	for i, office := range offices {
+		tries = append(tries, try{office, i < len(offices)-1})
+	}
+	for i := 0; i < len(tries); i++ {
+		var another bool
+		another, err = ask(tries[i])
+		if err == nil {
+			c.answered.Store(&tries[i].office)
+		}
+		if !another || ctx.Err() != nil {
 			break
 		}
+		if _, slow := errors.AsType[slowHandshake](err); slow && len(tries) == len(offices) {
+			tries = append(tries, try{office: tries[i].office})
+		}
 	}
-	return end, err
+	return err
 }
 
 // anotherMayServe reports whether an error may be that of one office, and not of the request.
@@ -157,8 +228,8 @@ func anotherMayServe(err error) bool {
 	return code.Of(err).CallsForAnotherOffice()
 }
 
-func callAt[End, Item any](ctx context.Context, c *Client, office Contact, path string, request any, each func(*Item) error) (*End, error) {
-	response, err := c.post(ctx, office, path, request)
+func callAt[End, Item any](ctx context.Context, c *Client, t try, path string, request any, each func(*Item) error) (*End, error) {
+	response, err := c.post(ctx, t, path, request)
 	if err != nil {
 		return nil, err
 	}

@@ -12,11 +12,18 @@ import (
 // Positions are some positions of the ledger, as text such as "5-9,12". The empty text says nothing, which differs from None.
 type Positions string
 
-// None says that there are no such positions.
-const None Positions = "none"
+const (
+	// None says that there are no such positions.
+	None Positions = "none"
+	// All goes with position 0, which alone would mean the ledger's last. Together they are the closing of a ledger that had no trade yet.
+	All Positions = "all"
+)
 
 // Spans returns the positions in order.
 func (p Positions) Spans() ([]client.Span, error) {
+	if p == All { // there are none up to position 0
+		return nil, nil
+	}
 	set, err := officeapi.ParseSet(string(p))
 	if err != nil {
 		return nil, code.Malformed.Errorf("%v; write positions as in 5-9,12, or write none", err)
@@ -42,14 +49,55 @@ func (s *Summary) check() error {
 	return nil
 }
 
+// nameEmptyClosings makes a summary's closings fit to be given again. The office sends none, which earlier clients expect.
+func (s *Summary) nameEmptyClosings() {
+	if s.AsOf == 0 {
+		s.Without = All
+	}
+	if s.Through == 0 {
+		s.StillWithout = All
+	}
+}
+
+// Ends returns the positions of a period's two closings, on a ledger that ends at last.
+func (p Period) Ends(last uint64) (asOf, through uint64) {
+	through = p.corrected().endOr(last)
+	return p.closed().endOr(through), through
+}
+
+func (p Period) closed() closing {
+	return closing{flag: "--without", position: p.AsOf, given: p.AsOf != 0 || p.Without == All, without: p.Without}
+}
+
+func (p Period) corrected() closing {
+	return closing{flag: "--still-without", position: p.Through, given: p.Through != 0 || p.StillWithout == All, without: p.StillWithout}
+}
+
+func (c closing) endOr(last uint64) uint64 {
+	if c.given {
+		return c.position
+	}
+	return last
+}
+
+// counted returns the written-off trades that an office must have in order to answer for a period, on a ledger that ends at last.
+func (p Period) counted(writtenOff officeapi.Set, last uint64, corrects bool) officeapi.Set {
+	asOf, through := p.Ends(last)
+	needed := writtenOff.UpTo(asOf).Minus(p.Without.set())
+	if corrects {
+		needed = needed.With(writtenOff.UpTo(through).Minus(p.StillWithout.set())...)
+	}
+	return needed
+}
+
 // CheckLosses fails unless an answer is the one that any office would give for the period, and the caller knows what it lacks.
 // Client does that for each of its answers. It is for a program that reads an office's database by itself.
 func (p Period) CheckLosses(s *Summary, writtenOff []client.Span, corrects bool) error {
-	closed := closing{flag: "--without", position: s.AsOf, given: p.AsOf != 0, without: p.Without}
+	closed, corrected := p.closed(), p.corrected()
+	closed.position, corrected.position = s.AsOf, s.Through
 	if err := closed.check(s.Lacks.set(), writtenOff); err != nil || !corrects {
 		return err
 	}
-	corrected := closing{flag: "--still-without", position: s.Through, given: p.Through != 0, without: p.StillWithout}
 	return corrected.check(s.Lacks.set(), writtenOff)
 }
 

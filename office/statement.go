@@ -9,10 +9,8 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
-	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/committee"
-	"tidewater.example/sealed/internal/protocol/read"
 )
 
 // A Period selects the deliveries that a statement is for.
@@ -25,13 +23,14 @@ type Period struct {
 	// Member keeps to one member's lines. A member may ask for its own. All else takes grants that cover the whole ledger.
 	Member string `json:"member,omitempty"`
 
-	// AsOf is the last position that counts. Zero is the ledger's last. To close a month, keep the AsOf and the Without of its Summary.
+	// AsOf is the last position that counts. Zero is the ledger's last, unless Without is All.
+	// To close a month, keep the AsOf and the Without of its Summary.
 	AsOf uint64 `json:"as_of,omitzero"`
 	// Without names the written-off trades, up to AsOf, that the caller has settled by other means. They do not count, even
 	// at an office that has them, so every office gives the same answer for the same AsOf and Without.
 	Without Positions `json:"without,omitempty"`
 
-	// Through and StillWithout are the AsOf and the Without to which corrections lead. Zero is the ledger's last position.
+	// Through and StillWithout are the AsOf and the Without to which corrections lead. Zero means the same here.
 	Through      uint64    `json:"through,omitzero"`
 	StillWithout Positions `json:"still_without,omitempty"`
 }
@@ -80,7 +79,9 @@ func (p Period) CheckCorrections() error {
 		return code.Malformed.Errorf("the interval is %v; choose whole minutes that divide an hour, such as 15m", p.Interval)
 	case p.Member != "" && committee.CheckName(p.Member) != nil:
 		return code.Malformed.Errorf("%q is no member's name", p.Member)
-	case p.Through != 0 && (p.AsOf == 0 || p.Through < p.AsOf):
+	case p.Without == All && p.AsOf != 0, p.StillWithout == All && p.Through != 0:
+		return code.Malformed.Errorf("only the closing at position 0 is without all trades")
+	case p.corrected().given && (!p.closed().given || p.Through < p.AsOf):
 		return code.Malformed.Errorf("corrections lead from one position to a later one, and not from %d to %d", p.AsOf, p.Through)
 	}
 	if _, err := p.Without.Spans(); err != nil {
@@ -136,7 +137,7 @@ func (c *Client) Statement(ctx context.Context, p Period, each func(*Line) error
 		if err := checkNames(l.Member); err != nil {
 			return err
 		}
-		l.Start = l.Start.In(p.From.Location())
+		l.Start = officeapi.InZone(l.Start, p.From.Location())
 		return each(l)
 	})
 }
@@ -178,7 +179,7 @@ func (c *Client) Items(ctx context.Context, p Period, each func(*Share) error) (
 			return err
 		}
 		zone := p.From.Location()
-		s.Start, s.DeliveryStart, s.DeliveryEnd = s.Start.In(zone), s.DeliveryStart.In(zone), s.DeliveryEnd.In(zone)
+		s.Start, s.DeliveryStart, s.DeliveryEnd = officeapi.InZone(s.Start, zone), officeapi.InZone(s.DeliveryStart, zone), officeapi.InZone(s.DeliveryEnd, zone)
 		return each(s)
 	})
 }
@@ -232,7 +233,7 @@ func (c *Client) Review(ctx context.Context, p Period, each func(*Correction) er
 			return err
 		}
 		zone := p.To.Location()
-		change.DeliveryStart, change.DeliveryEnd = change.DeliveryStart.In(zone), change.DeliveryEnd.In(zone)
+		change.DeliveryStart, change.DeliveryEnd = officeapi.InZone(change.DeliveryStart, zone), officeapi.InZone(change.DeliveryEnd, zone)
 		return each(change)
 	})
 }
@@ -246,36 +247,4 @@ func checkNames(names ...string) (err error) {
 		return client.ErrMalformed.Errorf("the office's answer has a name that no roster allows")
 	}
 	return nil
-}
-
-func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*Summary, error) {
-	corrects, check := path == officeapi.CorrectionsPath, p.Check
-	if corrects {
-		check = p.CheckCorrections
-	}
-	if err := check(); err != nil {
-		return nil, err
-	}
-	p.From, p.To = p.From.UTC(), p.To.UTC()
-	request, err := newRequest(ctx, c, p, time.Time{})
-	if err != nil {
-		return nil, err
-	}
-	secret, _ := c.member.Keys().GrantKey()
-	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
-	summary, err := call[Summary](ctx, c, path, request, each)
-	if err != nil {
-		return nil, err
-	}
-	if err := summary.check(); err != nil {
-		return nil, err
-	}
-	var writtenOff []client.Span
-	if p.AsOf != 0 {
-		writtenOff, err = c.member.WrittenOff(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return summary, p.CheckLosses(summary, writtenOff, corrects)
 }

@@ -10,10 +10,12 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strings"
 	"time"
 	_ "time/tzdata" // for machines that have no zone files
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/ops/settle"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/office"
@@ -28,7 +30,7 @@ type statementCommand struct {
 	Interval time.Duration `placeholder:"15m" help:"Print a line for each such interval."`
 	Member   string        `placeholder:"NAME" help:"Keep to one member. A member needs no grant to name itself."`
 	AsOf     *uint64       `placeholder:"POSITION" help:"Count only the trades up to this position. The default is the ledger's last."`
-	Without  string        `placeholder:"POSITIONS" help:"The written-off trades that you have accounted for by other means, as in 5-9,12, or none. They do not count."`
+	Without  string        `placeholder:"POSITIONS" help:"The written-off trades that you have accounted for by other means, as in 5-9,12, or none, or @FILE for a long list. They do not count."`
 
 	// Items and Corrections are off because each takes the place of the totals. They only choose the output; see journal/closed-periods.md.
 	Items       bool `xor:"output" help:"List the deals behind each line, in place of the totals."`
@@ -40,6 +42,8 @@ type statementCommand struct {
 	// Earlier releases took these. A count of 0 still means none. Any other is refused with advice, since it must never be taken for a position.
 	Lost        *uint64 `hidden:""`
 	LostThrough *uint64 `hidden:""`
+
+	asked office.Period // by Validate, since a file of positions may be a pipe, which can be read only once
 }
 
 func (c *statementCommand) period() (p office.Period, err error) {
@@ -65,17 +69,41 @@ func (c *statementCommand) period() (p office.Period, err error) {
 	default:
 		p = office.Days(first, months, days, zone)
 	}
-	p.Interval, p.Member, p.Without, p.StillWithout = c.Interval, c.Member, office.Positions(c.Without), office.Positions(c.StillWithout)
-	if c.Lost != nil {
+	p.Interval, p.Member = c.Interval, c.Member
+	if p.AsOf, p.Without, err = closingOf(c.AsOf, c.Without); err != nil {
+		return p, fmt.Errorf("--without: %w", err)
+	}
+	if c.Lost != nil && p.Without == "" {
 		p.Without = office.None
 	}
-	if c.AsOf != nil {
-		p.AsOf = *c.AsOf
-	}
-	if c.Through != nil {
-		p.Through = *c.Through
+	if p.Through, p.StillWithout, err = closingOf(c.Through, c.StillWithout); err != nil {
+		return p, fmt.Errorf("--still-without: %w", err)
 	}
 	return p, p.CheckCorrections()
+}
+
+// closingOf reads a closing's two options. The positions may be in a file, since an argument holds only 128 KiB.
+func closingOf(position *uint64, text string) (uint64, office.Positions, error) {
+	if path, inFile := strings.CutPrefix(text, "@"); inFile {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return 0, "", err
+		}
+		if text = strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff")); text == "" {
+			return 0, "", fmt.Errorf("%s is empty; write the positions there, or none", path)
+		}
+	}
+	switch without := office.Positions(text); {
+	case position == nil && without == office.All:
+		return 0, "", errors.New("all goes only with position 0")
+	case position == nil:
+		return 0, without, nil
+	case *position > 0:
+		return *position, without, nil
+	case without == "" || without == office.None || without == office.All:
+		return 0, office.All, nil
+	}
+	return 0, "", errors.New("the closing at position 0 has no trade to leave out")
 }
 
 // ofManyMonths reports whether no one month or day is named.
@@ -87,8 +115,6 @@ func (c *statementCommand) Validate() error {
 		return errors.New("--zone: name the time zone, such as Europe/Berlin or UTC")
 	case c.Lost != nil && (*c.Lost != 0 || c.Without != "") || c.LostThrough != nil:
 		return errors.New("--lost, --lost-through: a count no longer names the written-off trades; give their positions, as in --without 5-9,12, or --without none")
-	case c.AsOf != nil && *c.AsOf == 0 || c.Through != nil && *c.Through == 0:
-		return errors.New("--as-of, --through: positions start at 1")
 	case c.Corrections && (c.AsOf == nil || c.Interval != 0):
 		return errors.New("--corrections: needs --as-of, the position at which the period was closed, and takes no --interval")
 	case !c.Corrections && (c.Before != "" || c.Through != nil || c.StillWithout != ""):
@@ -96,15 +122,13 @@ func (c *statementCommand) Validate() error {
 	case !c.Corrections && c.ofManyMonths():
 		return errors.New("--month, --day: give one of them")
 	}
-	_, err := c.period()
+	var err error
+	c.asked, err = c.period()
 	return err
 }
 
 func (c *statementCommand) Run(ctx context.Context) error {
-	p, err := c.period()
-	if err != nil {
-		return err
-	}
+	p := c.asked
 	print := c.printTotals
 	switch {
 	case c.Items:
@@ -147,6 +171,7 @@ func (c *statementCommand) printItems(ctx context.Context, o biller, p office.Pe
 func (c *statementCommand) printCorrections(ctx context.Context, o biller, p office.Period) (*office.Summary, error) {
 	out := newTable(c.JSON, "position", "kind", "deal", "seller", "buyer", "wh", "due", "start", "trade", "by")
 	print := func(k office.Correction, start time.Time) error {
+		start = officeapi.InZone(start, start.Location())
 		dated := struct {
 			office.Correction
 			Start time.Time `json:"start"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/office"
@@ -78,6 +79,6 @@ func askClosed[Item any](ctx context.Context, c closedBooks, ask question[Item],
 
 func inZone(p office.Period, times ...*time.Time) {
 	for _, t := range times {
-		*t = t.In(p.To.Location())
+		*t = officeapi.InZone(*t, p.To.Location())
 	}
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -17,6 +19,24 @@ func TestNoAdviceRepeatsTheCountOfAnOfficeThatMayBeRestored(t *testing.T) {
 			if strings.Contains(said.String(), "--without 1-9") != whole {
 				t.Errorf("with corrections %t, of an answer that is whole %t, it says:\n%s", corrections, whole, &said)
 			}
+		}
+	}
+}
+
+func TestAClosingMayBeAtPositionZeroOrHaveItsPositionsInAFile(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "without")
+	check(t, os.WriteFile(file, []byte("\ufeff2-3,7\r\n"), 0o600))
+	for _, c := range []struct {
+		asOf    *uint64
+		without string
+		want    office.Positions // or nothing, if it is refused
+	}{
+		{new(uint64(0)), "none", office.All}, {new(uint64(0)), "all", office.All}, {new(uint64(9)), "@" + file, "2-3,7"},
+		{new(uint64(0)), "1", ""}, {new(uint64(9)), "all", ""}, {nil, "all", ""}, {nil, "@" + os.DevNull, ""},
+	} {
+		command := &statementCommand{Month: "2027-06", Zone: "UTC", AsOf: c.asOf, Without: c.without}
+		if err := command.Validate(); (err != nil) != (c.want == "") || err == nil && command.asked.Without != c.want {
+			t.Errorf("--without %s gives %q and %v", c.without, command.asked.Without, err)
 		}
 	}
 }

@@ -37,6 +37,7 @@ var traits = map[Code]trait{
 	OldLedger:    needsSetup,
 
 	Unavailable:     anotherOffice,
+	Unconfirmed:     anotherOffice,
 	Overloaded:      anotherOffice,
 	Unauthenticated: anotherOffice,
 	BadInbox:        lastsAtOffice,

@@ -1,5 +1,7 @@
 package officeapi
 
+import "time"
+
 import "math/bits"
 
 // A Delivery is the Unix seconds over which a sale is delivered at a steady rate.
@@ -13,4 +15,12 @@ func (d Delivery) before(wh, t int64) int64 {
 	high, low := bits.Mul64(uint64(wh), uint64(min(max(t, d.Start), d.End)-d.Start))
 	delivered, _ := bits.Div64(high, low, uint64(d.End-d.Start))
 	return int64(delivered)
+}
+
+// InZone returns a time in a zone, or in UTC if its year there is past 9999, which RFC 3339 cannot write.
+func InZone(t time.Time, zone *time.Location) time.Time {
+	if t = t.In(zone); t.Year() > 9999 {
+		return t.UTC()
+	}
+	return t
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +22,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
+	"tidewater.example/sealed/office"
 )
 
 // stateFolder is the agent's own folder in a profile.
@@ -57,6 +59,7 @@ type Agent struct {
 	census      census
 	tally       tally
 	officeCalls *semaphore.Weighted // see withOffice
+	lastOffices atomic.Pointer[office.Client]
 
 	accepting sync.Map // the key of each request that is accepting an offer now, by the offer's reference
 }

@@ -34,6 +34,8 @@ func (a *Agent) withOffice(ctx context.Context, ask func(*office.Client) error) 
 		return err
 	}
 	o.Wait = callTimeout / 2
+	o.GoOnFrom(a.lastOffices.Load())
+	a.lastOffices.Store(o)
 	return ask(o)
 }
 

@@ -36,7 +36,7 @@ func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do 
 	r := &bill{books: b, period: span{p.From.Unix(), p.To.Unix()}, member: p.Member}
 	r.interval = cmp.Or(int64(p.Interval/time.Second), r.period.to-r.period.from)
 	err := b.returns.steady(func() error {
-		if err := b.read(ctx, func(v *view) error { return r.open(v, p, cmp.Or(p.Through, through)) }); err != nil {
+		if err := b.read(ctx, func(v *view) error { return r.open(v, p, through) }); err != nil {
 			return err
 		}
 		if r.member != "" {
@@ -54,7 +54,7 @@ func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do 
 }
 
 // open finds the two closings. Each also leaves out what the office lacks, and the summary tells the caller so.
-func (r *bill) open(v *view, p office.Period, through uint64) error {
+func (r *bill) open(v *view, p office.Period, last uint64) error {
 	refused, lacks, err := v.leftOut()
 	if err != nil {
 		return err
@@ -63,7 +63,8 @@ func (r *bill) open(v *view, p office.Period, through uint64) error {
 		spans, _ := without.Spans() // the period has been checked
 		return closing{asOf, lacks.With(spans...).UpTo(asOf)}
 	}
-	r.closed, r.corrected = closingAt(cmp.Or(p.AsOf, through), p.Without), closingAt(through, p.StillWithout)
+	asOf, through := p.Ends(last)
+	r.closed, r.corrected = closingAt(asOf, p.Without), closingAt(through, p.StillWithout)
 	if err := r.books.checkClosings(r.closed, r.corrected); err != nil {
 		return err
 	}

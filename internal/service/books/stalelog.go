@@ -58,7 +58,9 @@ func fits(file *fileHeader, log io.ReaderAt) (bool, error) {
 			continue
 		}
 		logged := (*fileHeader)(frame[frameHeaderBytes:])
-		if logged.identity() == file.identity() || logged.field(previousAt) == file.identity() {
+		// Another program's commit keeps the stamp, and may raise the cookie.
+		hasState := logged.field(stampAt) == file.field(stampAt) && logged.field(cookieAt) >= file.field(cookieAt)
+		if hasState || logged.field(previousAt) == file.identity() {
 			return true, nil
 		}
 		stamped = stamped || logged.field(stampAt) != 0 || file.field(stampAt) != 0

@@ -1,0 +1,81 @@
+package office
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/net/officeapi"
+	"tidewater.example/sealed/internal/protocol/read"
+)
+
+// callPeriod passes on the items of an answer for a period, and holds its summary against what the ledger has written off.
+func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period, each func(*Item) error) (*Summary, error) {
+	corrects, check := path == officeapi.CorrectionsPath, p.Check
+	if corrects {
+		check = p.CheckCorrections
+	}
+	if err := check(); err != nil {
+		return nil, err
+	}
+	p.From, p.To = p.From.UTC(), p.To.UTC()
+	if last := Ever().To; p.To.After(last) && p.From.Before(last) { // nothing is delivered later, and JSON has no year 10000
+		p.To = last
+	}
+	request, err := newRequest(ctx, c, p, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	secret, _ := c.member.Keys().GrantKey()
+	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
+	var writtenOff officeapi.Set
+	if p.AsOf != 0 || len(c.contacts) > 1 {
+		if writtenOff, err = c.member.WrittenOff(ctx); err != nil {
+			return nil, err
+		}
+	}
+	offices := c.inOrder()
+	if needed := p.counted(writtenOff, request.Through, corrects); len(needed) > 0 && len(offices) > 1 {
+		offices = c.holderFirst(ctx, offices, *request, needed)
+	}
+	summary, err := callAmong[Summary](ctx, c, offices, path, request, each)
+	if err != nil {
+		return nil, err
+	}
+	if err := summary.check(); err != nil {
+		return nil, err
+	}
+	if len(summary.Lacks.set().Minus(writtenOff)) > 0 {
+		if writtenOff, err = c.member.WrittenOff(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if unread := summary.Lacks.set().Minus(writtenOff); len(unread) > 0 { // an office of 0.4.0 says so of trades that it has yet to read again
+		return nil, client.ErrUnconfirmed.Errorf("this answer may be short: the office lacks the trades at %v, which are not written off; if that lasts, an archive may be down", unread)
+	}
+	summary.nameEmptyClosings()
+	return summary, p.CheckLosses(summary, writtenOff, corrects)
+}
+
+// holderFirst moves to the front the first office that has some written-off trades, if any does. An answer says only
+// at its end what the office lacks, when its lines have been given out, so this asks each for a statement that has none.
+func (c *Client) holderFirst(ctx context.Context, offices []Contact, request officeapi.Request[Period], needed officeapi.Set) []Contact {
+	request.Query = Period{From: time.Unix(0, 0).UTC(), To: time.Unix(1, 0).UTC(), Member: request.Query.Member}
+	var asked Contact
+	err := c.inTurn(ctx, offices, func(t try) (another bool, _ error) {
+		asked = t.office
+		summary, err := callAt[Summary](ctx, c, t, officeapi.StatementPath, &request, func(*Line) error { return nil })
+		if err != nil {
+			return anotherMayServe(err), err
+		}
+		if needed.Minus(summary.Lacks.set()).Len() < needed.Len() {
+			return true, client.ErrWrittenOff
+		}
+		return false, nil
+	})
+	if err != nil { // the call itself will say why
+		return offices
+	}
+	return withFirst(offices, asked)
+}
