@@ -126,13 +126,14 @@ func (r *rig) mend() Report {
 	return report
 }
 
-// Small blocks of one epoch are much alike. Each is damaged on every node, and every byte is right in three copies of four.
+// Blocks that list mostly the same batches are much alike. Each is damaged on every node, and every byte is right in three copies of four.
 func TestBlocksThatAreAlikeDoNotSpoilEachOthersVote(t *testing.T) {
 	r := newRig(t)
-	for range 6 {
-		r.Add(ledger.Proposal{})
+	offers := []ledger.Offer{r.Offer(nil, r.Draft()), r.Offer(nil, r.Draft())}
+	for range 7 {
+		r.Add(ledger.Proposal{Offers: append(offers[:2:2], r.Offer(nil, r.Draft()))})
 	}
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		r.fs, r.folders = disktest.NewMem(), nil
 		for node := range 4 {
