@@ -4,7 +4,7 @@
 // with no call to a gateway, and fails over between offices by itself.
 //
 // [Client.Inbox] and [Client.Statement] first have a quorum of dealers say where the ledger ends, and get an answer for
-// every trade up to there or an error. They begin at the office that answered last, and ask each at most once, so after client.ErrUnavailable it is for the
+// every trade up to there or an error. They begin at the office that answered last, and go through the others once, so after client.ErrUnavailable it is for the
 // caller to try again. This package links no database driver.
 package office
 
