@@ -246,8 +246,8 @@ func Void(ctx context.Context, outbox *client.Outbox, terms *Terms, reason strin
 	for _, to := range members {
 		reference := fmt.Sprint("sealed/void/", terms.idOn(m.Ledger()), "/", len(members), "/", to)
 		receipt, err := saveBinding(ctx, outbox, reference, to, body)
-		if errors.Is(err, client.ErrReplayed) {
-			receipt, body, err = takeOverVoid(ctx, outbox, terms, m.Ledger().KeyMark()+reference, receipt, err)
+		if receipt != nil && errors.Is(err, client.ErrReplayed) {
+			receipt, body, err = takeOverVoid(ctx, outbox, terms, receipt, err)
 		}
 		if err != nil {
 			return receipts, fmt.Errorf("%w; the deal stands until %s has been sent the void", err, to)
@@ -292,6 +292,9 @@ func membersToTell(ctx context.Context, m *client.Member, terms *Terms, act stri
 func saveBinding(ctx context.Context, outbox *client.Outbox, first, to string, body []byte) (*client.Receipt, error) {
 	first = outbox.Member().Ledger().KeyMark() + first
 	for reference := first; ; {
+		if err := sendBegun(ctx, outbox, reference); err != nil {
+			return nil, err
+		}
 		receipt, _, err := outbox.SubmitRequest(ctx, client.Request{Reference: reference, To: to, Body: body})
 		if receipt == nil || !errors.Is(err, client.ErrEnded) && !errors.Is(err, client.ErrWrittenOff) {
 			return receipt, err

@@ -7,19 +7,23 @@ import (
 	"tidewater.example/sealed/client"
 )
 
-// takeOverVoid is for the key of a void that already has another trade, saved or queued. If that voids the same deal,
-// it returns its receipt and its body, so that the other party is told the same reason. Otherwise it returns the refusal.
-func takeOverVoid(ctx context.Context, outbox *client.Outbox, terms *Terms, key string, receipt *client.Receipt, refusal error) (*client.Receipt, []byte, error) {
-	if receipt == nil {
-		queued, found, err := outbox.Find(ctx, key)
-		if !found {
-			return nil, nil, errors.Join(refusal, err)
-		}
-		receipt, _, err = outbox.Send(ctx, queued)
-		if err != nil {
-			return nil, nil, err
-		}
+// sendBegun sends what an earlier call has left in the outbox under a key, which would keep a void with another reason out.
+// It fails only if that still waits. The ledger gives every other outcome again when the key is next submitted.
+func sendBegun(ctx context.Context, outbox *client.Outbox, key string) error {
+	queued, found, _ := outbox.Find(ctx, key) // the submission reports an outbox that fails
+	if !found || queued.Failure != nil {
+		return nil
 	}
+	_, _, err := outbox.Send(ctx, queued)
+	if errors.Is(err, client.ErrUnavailable) {
+		return err
+	}
+	return nil
+}
+
+// takeOverVoid is for the key of a void that already has another trade. If that voids the same deal, it returns
+// its receipt and its body, so that the other party is told the same reason. Otherwise it returns the refusal.
+func takeOverVoid(ctx context.Context, outbox *client.Outbox, terms *Terms, receipt *client.Receipt, refusal error) (*client.Receipt, []byte, error) {
 	_, v, err := Read(ctx, outbox.Member(), receipt.ID)
 	if err != nil {
 		return nil, nil, err
