@@ -64,6 +64,27 @@ So only a folder that is known to be a copy refuses. The agent knows that by the
 Three cases have no fix in the agent. An open offer that another holder of the key has signed is recorded nowhere that the agent could ask. Two holders can each make a deal in the same moment,
 and only a limit on the ledger could order them. And while no office answers, a deal that was made elsewhere cannot be learned, so the only safe answer would be to stop all deals in every outage of the office.
 
+## The count is computed
+
+Testers of 0.4.0 passed the limit in six ways, and used it up in two (bugs 1680 to 1689). The count was one set of files that had to be told of every event, and a file was the condition for counting.
+It is now computed from two sets in memory. One has the standing deals, which each list replaces and the watch adds to. The other has what the profile has signed or accepted.
+An acceptance names its entries in the outbox, so whether it can still bind is asked when that matters, and no refusal has to be reported. The folder is only a copy for the next run, and has a mark while it lacks nothing.
+
+| How to tell a folder that lacks something | Verdict |
+|---|---|
+| The time of an inode's last change, as before | `chown` changes it, and a restore in place skips the file. |
+| A digest of the commitments in a file | A restore brings back a digest that fits. A crash between the two writes makes a sound folder look damaged. |
+| A file that is written anew with each commitment | It costs a second sync for each deal, under one lock. rsync also skips a file of the same size and second. |
+| An empty file whose name has its inode's number and time of birth, renamed with each commitment (chosen) | It needs no sync and no free block. A restore must create the old name, and so a new inode. The folder's identity is in the name too, because `cp -al` keeps a file's. |
+
+A snapshot of the whole disk keeps every identity, and nothing on that disk can tell. Nor is it noticed if somebody deletes one commitment's file by hand.
+
+A review proposed more: to store a cursor, and to let an offer lapse when the watch passes its deadline. Neither was built, and neither was measured.
+A stored cursor saves the list at a start, but the span that the limits allow moves each day, so lists are needed anyway, and a folder whose files came from two backups would be trusted.
+A watch does not say which written-off trades its office lacks, so it would be a second judge of an offer's fate. The agent still asks the office, but now in steps of 480, and only until the new deal fits.
+
+The rule that a new folder deals while no office answers is reversed. The test of an outage had used new folders, and now has an office list their deals first.
+
 ## An offer's fate
 
 The inbox could say it only to a caller that had followed it from before the offer was made. The agent does not know that position, since signing an offer makes no call, and a guess from the

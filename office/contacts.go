@@ -35,3 +35,6 @@ func convert[To, From Contact | offices.Contact](contacts []From) []To {
 	}
 	return converted
 }
+
+// Offices returns how many offices a call may try.
+func (c *Client) Offices() int { return len(c.contacts) }

@@ -56,6 +56,7 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	t.Run("stolen token", func(t *testing.T) { boundAStolenToken(t, c) })
 	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c) })
 	t.Run("false office", func(t *testing.T) { outliveAFalseOffice(t, c) })
+	t.Run("refused acceptance", func(t *testing.T) { forgetARefusedAcceptance(t, c) })
 	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })
 }
 
@@ -189,6 +190,15 @@ func countOtherDeals(t *testing.T, c *devnet.Cluster) {
 	p.call(200, "POST /v1/offers", client.NewKey(), termsOf(4998, "m2", ""))
 	restore()
 	p.refuses(503, "unavailable", "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
+	waitUntil(t, "health fails too", func() bool {
+		r, err := p.try("GET /v1/health", "", "")
+		return err == nil && r.status == 503
+	})
+
+	// Nor can a new folder.
+	p.kill()
+	must(t, os.RemoveAll(filepath.Join(profile, "agent")))
+	start(t, profile).refuses(503, "unavailable", "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
 }
 
 func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {

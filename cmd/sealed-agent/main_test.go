@@ -48,6 +48,7 @@ func signOffline(t *testing.T, profile, to string, wh uint64) string {
 func TestOnARunningCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
+	haveListed(t, c.ProfileDir("m6"), c.ProfileDir("m7")) // their scene has no office
 	t.Run("examples", func(t *testing.T) { runExamples(t, c) })
 	t.Run("deals", func(t *testing.T) { dealAndCancel(t, c) })
 	t.Run("waiting", func(t *testing.T) { waitForTheInbox(t, c) })

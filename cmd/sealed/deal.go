@@ -140,13 +140,19 @@ func (c *dealAccept) Run(ctx context.Context) error {
 		if _, err := offer.Request(member, c.Ref); err != nil { // another member's offer must not count
 			return err
 		}
-		if err := notes.Leave(c.Profile, offer, offer.Taker()); err != nil {
+		refused, err := notes.LeaveAcceptance(c.Profile, offer)
+		if err != nil {
 			return err
 		}
 		if c.Ref != "" {
-			return printAnswer(deal.AcceptUnder(ctx, outbox, offer, c.Ref))
+			err = printAnswer(deal.AcceptUnder(ctx, outbox, offer, c.Ref))
+		} else {
+			err = printReceipt(deal.Accept(ctx, outbox, offer))
 		}
-		return printReceipt(deal.Accept(ctx, outbox, offer))
+		if client.IsRefusal(err) { // the agent asks the office whether the offer is accepted all the same
+			refused()
+		}
+		return err
 	})
 }
 

@@ -74,7 +74,9 @@ func (a *Agent) placePlainAcceptance(ctx context.Context, id deal.ID, terms *dea
 
 // placeWithinLimits refuses no acceptance that is queued or saved already, as one from before a restore or from the command may be.
 func (a *Agent) placeWithinLimits(ctx context.Context, offer *deal.Offer, r client.Request, until time.Time) (*outcome, error) {
-	if refusal := a.commit(ctx, offer, false); refusal != nil && !a.acceptanceWaits(ctx, r) {
+	done, refusal := a.commitAcceptance(ctx, offer, r.Reference)
+	defer done()
+	if refusal != nil && !a.acceptanceWaits(ctx, r) {
 		return a.lookUpOr(ctx, r, min(max(time.Until(until), leastLookup), callTimeout), refusal)
 	}
 	return a.place(ctx, r, until)

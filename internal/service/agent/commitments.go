@@ -1,17 +1,11 @@
 package agent
 
 import (
-	"context"
-	"errors"
-	"log/slog"
 	"math/bits"
-	"os"
-	"sync"
+	"slices"
 	"time"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/agent/notes"
-	"tidewater.example/sealed/office"
 )
 
 const quarter = 15 * time.Minute
@@ -91,230 +85,22 @@ func fullestQuarter(c commitment, others []commitment) (fullest load) {
 	return fullest
 }
 
-// commitments keeps the member within max_wh_per_quarter and max_cost, however many deals its controller makes.
-type commitments struct {
-	records
-	writing namedLocks // by a deal, so that whoever finds one in held knows it to be durable
+// maxTickets bounds a record. An offer that is accepted under more keys counts until its deadline.
+const maxTickets = 16
 
-	mu   sync.Mutex
-	held map[deal.ID]commitment
-}
-
-// open counts a damaged file as lost. That can let one more deal through, where a refusal would stop them all.
-func (s *commitments) open(dir string, log *slog.Logger) (err error) {
-	s.held = make(map[deal.ID]commitment)
-	s.records, err = openRecords(dir)
-	if err != nil {
-		return err
-	}
-	names, err := s.names()
-	for i := 0; err == nil && i < len(names); i++ {
-		var c commitment
-		err = s.read(names[i], &c)
-		if errors.Is(err, errDamaged) {
-			log.Warn("one deal no longer counts towards max_wh_per_quarter, because its record is damaged", "file", s.path(names[i]))
-			err = os.Remove(s.path(names[i]))
-		} else if err == nil {
-			s.held[c.Deal] = c
-		}
-	}
-	return err
-}
-
-func (s *commitments) count() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.held)
-}
-
-// has reports whether a deal counts on more than an office's word.
-func (s *commitments) has(id deal.ID) bool {
-	_, has := s.find(id)
-	return has
-}
-
-// find returns a deal that counts on more than an office's word.
-func (s *commitments) find(id deal.ID) (commitment, bool) {
-	defer s.writing.lock(id.String())()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held, has := s.held[id]
-	return held, has && !held.Listed
-}
-
-// add records a commitment, unless that would pass a limit. It then also returns those that stand in the way.
-func (s *commitments) add(c commitment, limits Limits) (rivals []commitment, err error) {
-	defer s.writing.lock(c.Deal.String())()
-	isNew, rivals, err := s.reserve(c, limits)
-	if !isNew {
-		return rivals, err
-	}
-	err = s.replace(fingerprint(c.Deal), c)
-	if err != nil {
-		s.forget(c.Deal)
-	}
-	return nil, err
-}
-
-// include records a commitment that was made elsewhere, whatever the limit.
-func (s *commitments) include(c commitment) error {
-	defer s.writing.lock(c.Deal.String())()
-	s.mu.Lock()
-	held, has := s.held[c.Deal]
-	s.mu.Unlock()
-	if has && (c.Listed || !held.Listed) {
-		if held.Price != nil || c.Price == nil {
-			return nil
-		}
-		held.Price = c.Price
-		c = held
-	}
-	if err := s.replace(fingerprint(c.Deal), c); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.held[c.Deal] = c
-	return nil
-}
-
-func (s *commitments) reserve(c commitment, limits Limits) (isNew bool, rivals []commitment, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if held, has := s.held[c.Deal]; has && !held.Listed {
-		return false, nil, nil
-	}
-	if rivals, refusal := limits.checkBeside(c, s.held); refusal != nil {
-		return false, rivals, refusal
-	}
-	s.held[c.Deal] = c
-	return true, nil, nil
-}
-
-func (s *commitments) forget(id deal.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.held, id)
-}
-
-func (s *commitments) release(id deal.ID) {
-	defer s.writing.lock(id.String())()
-	s.forget(id)
-	_ = os.Remove(s.path(fingerprint(id))) // a file that stays is released again after a restart
-}
-
-// releaseBefore drops the commitments whose delivery ended before a time, and with which no new deal may overlap.
-func (s *commitments) releaseBefore(t time.Time) {
-	var over []deal.ID
-	s.mu.Lock()
-	for id, c := range s.held {
-		if c.End.Before(t) {
-			over = append(over, id)
-		}
-	}
-	s.mu.Unlock()
-	for _, id := range over {
-		s.release(id)
-	}
-}
-
-// commit holds an offer of a deal against the profile's limits, and counts it from then on. One that counts already passes,
-// so that a repeat is never refused for the time that has gone by, or for a limit that was lowered. But an acceptance
-// vouches for no offer of its deal, since it can be made up, and is held to no limit on its life.
-func (a *Agent) commit(ctx context.Context, o *deal.Offer, signsOffer bool) error {
-	if o.Kind != deal.KindDeal {
+// ticketsWith returns a deal's tickets once another commitment to it is known, which has one ticket or none.
+func ticketsWith(held []string, c commitment) []string {
+	if len(held) == 0 || len(c.Tickets) == 0 {
 		return nil
 	}
-	if held, has := a.commitments.find(o.Deal); has && (held.Offered || !signsOffer) {
+	i := slices.Index(held, c.Tickets[0])
+	switch {
+	case c.Refused && i >= 0:
+		return slices.Replace(slices.Clone(held), i, i+1, "refused") // which no entry has
+	case c.Refused, i >= 0:
+		return held
+	case len(held) >= maxTickets:
 		return nil
 	}
-	if err := a.takeNotes(); err != nil {
-		return err
-	}
-	limits, err := a.checkLimits(&o.Terms, signsOffer)
-	if err != nil {
-		return err
-	}
-	party := o.Taker()
-	if signsOffer {
-		party = o.Maker
-	}
-	c := commitment(notes.CommitmentOf(o.Deal, &o.Terms, party))
-	c.Offered = signsOffer
-	if a.hasOffice() {
-		if err := a.census.await(ctx, c); err != nil {
-			return err
-		}
-	}
-	rivals, refusal := a.commitments.add(c, limits)
-	if rivals == nil {
-		return refusal
-	}
-	if err := a.releaseLapsed(ctx, rivals); err != nil {
-		p := problemOf(refusal)
-		p.Message += ". Some of them may have lapsed or ended, which could not be learned (" + err.Error() + ")"
-		return p
-	}
-	_, err = a.commitments.add(c, limits)
-	return err
-}
-
-// takeNotes counts the offers that the command has signed or accepted with this profile.
-func (a *Agent) takeNotes() error {
-	return notes.Take(a.options.Profile, func(c notes.Commitment) error { return a.commitments.include(commitment(c)) })
-}
-
-func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) {
-	limits, err := loadLimits(a.options.Profile)
-	if err != nil {
-		return limits, err
-	}
-	now, _ := a.member.Clock()
-	return limits, limits.check(terms, signsOffer, now)
-}
-
-// checkCancellation holds a new offer to cancel to the one limit that concerns it.
-func (a *Agent) checkCancellation(o *deal.Offer) error {
-	limits, err := loadLimits(a.options.Profile)
-	if err != nil {
-		return err
-	}
-	now, _ := a.member.Clock()
-	return limits.checkLife(o.Deadline(), now)
-}
-
-// releaseLapsed asks the office about some commitments, and drops those that can never be owed.
-// It runs only when the limit is reached, so a member within its limits makes no call for them.
-func (a *Agent) releaseLapsed(ctx context.Context, held []commitment) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
-	defer cancel()
-	offers := make([]office.Offered, len(held))
-	for i, c := range held {
-		offers[i] = office.Offered{Deal: c.Deal, Deadline: c.Deadline}
-	}
-	return a.withOffice(ctx, func(o *office.Client) error {
-		fates, err := o.Fates(ctx, offers...)
-		for i, fate := range fates {
-			if fate.State == office.OfferLapsed || fate.State == office.OfferEnded {
-				a.commitments.release(held[i].Deal)
-			}
-		}
-		return err
-	})
-}
-
-// keepReleasing drops old commitments each hour, until the context ends.
-func (a *Agent) keepReleasing(ctx context.Context) {
-	for {
-		_ = a.takeNotes() // so that they do not pile up; the next deal reports any failure
-		if limits, err := loadLimits(a.options.Profile); err == nil {
-			now, _ := a.member.Clock()
-			a.commitments.releaseBefore(now.Add(-time.Duration(limits.MaxDaysPast+1) * day))
-		}
-		select {
-		case <-time.After(time.Hour):
-		case <-ctx.Done():
-			return
-		}
-	}
+	return slices.Concat(held, c.Tickets)
 }

@@ -98,19 +98,19 @@ func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*dea
 		return nil, err
 	}
 	counted := a.commitments.has(offer.Deal)
-	if err := a.commit(ctx, offer, true); err != nil {
+	if err := a.commitOffer(ctx, offer); err != nil {
 		return nil, err
 	}
 	made, err := a.pledge(ctx, key, terms)
 	if !counted && (err != nil || isTrial) {
-		a.commitments.release(offer.Deal)
+		a.commitments.retract(offer.Deal)
 	}
 	if err == nil && isTrial {
 		terms.Expires = made.Add(deal.DefaultValidity)
 		offer, err = deal.ProposeOnce(ctx, a.member, key, terms)
 	}
 	if err == nil && isTrial {
-		err = a.commit(ctx, offer, true)
+		err = a.commitOffer(ctx, offer)
 	}
 	if err != nil {
 		return nil, err

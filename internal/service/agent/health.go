@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/office"
 )
 
@@ -46,6 +51,9 @@ type Health struct {
 }
 
 func (a *Agent) health(ctx context.Context, in *healthInput) (*reply[Health], error) {
+	if in.Probe {
+		a.renewFailedCensus(ctx)
+	}
 	h, err := a.surveyOutbox(ctx)
 	err = cmp.Or(err, a.knownFault(h))
 	if err == nil && in.Probe {
@@ -69,10 +77,19 @@ func (a *Agent) surveyOutbox(ctx context.Context) (h Health, _ error) {
 	return h, err
 }
 
-// knownFault returns what the agent's own work has shown to be wrong, or nil.
+// knownFault returns what the agent's own work has shown to be wrong, or nil. It asks the same parts that refuse a request.
 func (a *Agent) knownFault(h Health) error {
 	_, badLimits := loadLimits(a.options.Profile)
 	if err := cmp.Or(badLimits, a.queue.blockedBy()); err != nil {
+		return err
+	}
+	if err := a.checkRoom(h); err != nil {
+		return err
+	}
+	switch err := a.unlessAwaitingDecree(a.Roster(), a.censusFault()); {
+	case errors.Is(err, client.ErrUnknownMember): // as an order would be told, since no request is at fault
+		return client.ErrBadConfig.Errorf("this member's key is refused: %v", err)
+	case err != nil:
 		return err
 	}
 	if h.Queued > 0 && a.queue.stalled() {
@@ -82,6 +99,48 @@ func (a *Agent) knownFault(h Health) error {
 		return client.ErrUnavailable.Errorf("new trades may be missing: %v", outage)
 	}
 	return nil
+}
+
+// checkRoom reports an outbox or a disk that is full. It writes only after a write has failed, to see whether that lasts.
+func (a *Agent) checkRoom(h Health) error {
+	if h.Queued >= client.MaxQueued {
+		return code.NoRoom.Errorf("the outbox is full, with %d requests", h.Queued)
+	}
+	if err := a.commitments.save(); err != nil {
+		return err
+	}
+	if !a.tally.sawNoRoom.Swap(false) {
+		return nil
+	}
+	path := filepath.Join(a.options.Profile, stateFolder, "room")
+	defer os.Remove(path)
+	if err := os.WriteFile(path, make([]byte, client.MaxBody), 0o600); err != nil {
+		a.tally.sawNoRoom.Store(true)
+		return err
+	}
+	return nil
+}
+
+// renewFailedCensus waits for a new attempt if the last one stands in health's way, since its cause may be mended.
+func (a *Agent) renewFailedCensus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, censusPatience)
+	defer cancel()
+	if a.censusFault() == nil {
+		return
+	}
+	first, _ := a.census.facts()
+	a.census.want()
+	for {
+		f, changed := a.census.facts()
+		if f.lists > first.lists || f.failures > first.failures {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // probe has a quorum say where the ledger ends, and an office answer for the member up to there.
@@ -98,11 +157,16 @@ func (a *Agent) probe(ctx context.Context) error {
 
 // A tally counts the answers since the agent started.
 type tally struct {
+	sawNoRoom atomic.Bool // a request was refused for want of room, and health has not found any since
+
 	mu       sync.Mutex
 	outcomes map[[2]string]uint64 // by operation, and by error code or "ok"
 }
 
 func (t *tally) note(operation string, outcome client.Code) {
+	if outcome == code.NoRoom {
+		t.sawNoRoom.Store(true)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.outcomes == nil {

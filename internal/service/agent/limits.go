@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"time"
@@ -103,11 +104,11 @@ func (l Limits) checkLife(deadline, now time.Time) error {
 }
 
 // checkBeside holds a commitment against the limits on all of them together. With a refusal it returns the others that count towards that limit.
-func (l Limits) checkBeside(c commitment, all map[deal.ID]commitment) (rivals []commitment, _ error) {
+func (l Limits) checkBeside(c commitment, all iter.Seq[commitment]) (rivals []commitment, _ error) {
 	var costly []commitment
 	own := c.cost(l.MaxPrice)
 	total := own
-	for _, other := range all {
+	for other := range all {
 		if other.Deal == c.Deal {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -132,11 +133,17 @@ func TestCommitmentsHoldTheLimitTogetherAndAcrossARestart(t *testing.T) {
 			t.Errorf("%+v: %v", fits, err)
 		}
 	}
-	s.releaseBefore(noon.Add(quarter))
+	releaseBefore := func(t time.Time) {
+		ended, _ := s.endedBefore(t)
+		for _, id := range ended {
+			s.release(id)
+		}
+	}
+	releaseBefore(noon.Add(quarter))
 	if kept := open().count(); kept != 4 {
 		t.Errorf("%d are kept at the end of their delivery", kept)
 	}
-	s.releaseBefore(noon.Add(day))
+	releaseBefore(noon.Add(day))
 	if kept := open().count(); kept != 0 {
 		t.Errorf("%d are kept after it", kept)
 	}
@@ -161,7 +168,7 @@ func TestAllCommitmentsTogetherCostNoMoreThanTheLimit(t *testing.T) {
 		"a record with no price":              {unpriced, yearOf(2, false, 1), true},
 		"a false office's largest numbers":    {commitment{Deal: deal.ID{1}, Wh: math.MaxUint64, Price: new(int64(math.MaxInt64))}, yearOf(2, false, 1), true},
 	} {
-		rivals, err := householdLimits.checkBeside(c.next, map[deal.ID]commitment{c.held.Deal: c.held})
+		rivals, err := householdLimits.checkBeside(c.next, slices.Values([]commitment{c.held}))
 		p, refused := errors.AsType[*Problem](err)
 		if refused != c.refused || refused && (p.Setting != "max_cost" || len(rivals) != int(min(c.held.cost(1), 1))) {
 			t.Errorf("%s: %v, with %d in the way", name, err, len(rivals))

@@ -1,41 +1,125 @@
 package agent
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// An origin tells the agent's folder from a copy of it. One file notes the identity of another, which no copy has.
-type origin struct{ dir string }
+const markPrefix = "complete-"
 
-func (o origin) paths() (subject, note string) {
-	return filepath.Join(o.dir, "origin"), filepath.Join(o.dir, "origin.seen")
+// An origin tells a folder of commitments that lacks none from one that is new, copied or restored.
+//
+// Its mark is an empty file in that folder. The mark's name holds the identities of the file and of the folder, which no copy has, and
+// which a change of owner keeps. The name also changes with each commitment. So a restore in place must make the file anew, under a
+// name that does not fit it. The caller runs one method at a time.
+type origin struct {
+	dir  string
+	mark string // the path, or empty if there is none
 }
 
-// isCopy reports whether the folder has another's mark. It marks one that has none.
-func (o origin) isCopy() (bool, error) {
-	subject, note := o.paths()
-	noted, err := os.ReadFile(note)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, o.mark()
+// open reports whether the folder has its own mark and no other.
+func (o *origin) open() bool {
+	marks := o.marks()
+	if len(marks) != 1 {
+		return false
 	}
-	identity, unknown := identityOf(subject)
-	return unknown != nil || identity != string(noted), err
+	stem, err := o.stemOf(marks[0])
+	if err != nil || !strings.HasPrefix(marks[0], stem) {
+		return false
+	}
+	o.mark = marks[0]
+	return true
 }
 
-// mark writes both files anew, so that a restore which skips unchanged files still replaces them.
-func (o origin) mark() error {
-	subject, note := o.paths()
-	if err := plain.Replace(subject, nil); err != nil {
+func (o *origin) marks() (paths []string) {
+	files, _ := os.ReadDir(o.dir) // a folder that cannot be read has no mark
+	for _, f := range files {
+		if strings.HasPrefix(f.Name(), markPrefix) {
+			paths = append(paths, filepath.Join(o.dir, f.Name()))
+		}
+	}
+	return paths
+}
+
+// stemOf returns how the path of a true mark begins.
+func (o *origin) stemOf(path string) (string, error) {
+	folder, folderErr := identityOf(o.dir)
+	file, fileErr := identityOf(path)
+	return filepath.Join(o.dir, markPrefix+fingerprint([]string{folder, file})+"-"), errors.Join(folderErr, fileErr)
+}
+
+// set marks the folder, unless it has its mark.
+func (o *origin) set() error {
+	if o.mark != "" {
+		return nil
+	}
+	if err := o.clear(); err != nil {
 		return err
 	}
-	identity, err := identityOf(subject)
+	blank := filepath.Join(o.dir, markPrefix)
+	if err := os.WriteFile(blank, nil, 0o600); err != nil {
+		return err
+	}
+	o.mark = blank
+	if err := o.advance(); err != nil {
+		return err
+	}
+	return plain.SyncDir(o.dir)
+}
+
+// advance renames the mark, if there is one. It fails with fs.ErrNotExist if somebody has removed or restored the folder.
+func (o *origin) advance() error {
+	if o.mark == "" {
+		return nil
+	}
+	stem, err := o.stemOf(o.mark)
+	next := stem + rand.Text()
+	if err == nil {
+		err = os.Rename(o.mark, next)
+	}
 	if err != nil {
-		return err
+		return errors.Join(err, o.clear())
 	}
-	return plain.Replace(note, []byte(identity))
+	o.mark = next
+	return nil
+}
+
+// clear removes every mark, which needs no room on the disk.
+func (o *origin) clear() error {
+	o.mark = ""
+	marks := o.marks()
+	for _, path := range marks {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if len(marks) == 0 {
+		return nil
+	}
+	return plain.SyncDir(o.dir)
+}
+
+// oldMark returns the two files by which 0.4.0 marked the agent's folder. The second has the stamp of the first.
+func (o *origin) oldMark() (subject, note string) {
+	subject = filepath.Join(filepath.Dir(o.dir), "origin")
+	return subject, subject + ".seen"
+}
+
+// hasOldMark reports whether 0.4.0 would have taken the folder for its own.
+func (o *origin) hasOldMark() bool {
+	subject, note := o.oldMark()
+	noted, readErr := os.ReadFile(note)
+	stamp, statErr := changeStampOf(subject)
+	return readErr == nil && statErr == nil && stamp == string(noted)
+}
+
+func (o *origin) removeOldMark() {
+	subject, note := o.oldMark()
+	_, _ = os.Remove(note), os.Remove(subject) // most folders have neither
 }

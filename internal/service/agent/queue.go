@@ -114,6 +114,9 @@ func (q *queue) endJobsUnder(key string) {
 // finish ends a job. The caller holds mu.
 func (q *queue) finish(j *job, r result) {
 	delete(q.jobs, j.entry.Serial)
+	if len(q.jobs) == 0 { // no attempt is left that could show the profile to be mended
+		q.blockage = nil
+	}
 	j.result = r
 	close(j.done)
 }

@@ -286,3 +286,19 @@ func TestTheLogOfAnOutageNamesNoTrade(t *testing.T) {
 		t.Errorf("the log has %q", log.String())
 	}
 }
+
+func TestABlockageEndsWithTheLastJob(t *testing.T) {
+	for _, end := range []error{client.ErrUnknownMember.Errorf("no such counterparty"), client.ErrNotQueued} {
+		bubble.Test(t, func(t *testing.T) {
+			l := newFakeLedger()
+			l.refusal = client.ErrNeedsUpgrade
+			q := startQueue(t, l)
+			add(q, "a").await(t.Context())
+			l.locked(func() { l.refusal = end })
+			time.Sleep(time.Hour)
+			if q.blockedBy() != nil || waiting(q) > 0 {
+				t.Errorf("after %v the queue is blocked by %v", end, q.blockedBy())
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,11 +68,24 @@ func withChecksum(line []byte) []byte {
 
 // create fails with fs.ErrExist if the name is taken.
 func (r records) create(name string, value any) error {
-	return plain.Create(r.path(name), withChecksum(mustMarshal(value)))
+	return r.write(plain.Create, name, value)
 }
 
 func (r records) replace(name string, value any) error {
-	return plain.Replace(r.path(name), withChecksum(mustMarshal(value)))
+	return r.write(plain.Replace, name, value)
+}
+
+// write makes the folder again if somebody has removed it.
+func (r records) write(put func(string, []byte) error, name string, value any) error {
+	data := withChecksum(mustMarshal(value))
+	err := put(r.path(name), data)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := plain.MakeDir(r.dir); err != nil {
+		return err
+	}
+	return put(r.path(name), data)
 }
 
 // rewrite is replace for a record that keeps its age, by which users choose what to delete.

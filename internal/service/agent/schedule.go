@@ -174,6 +174,7 @@ func (q *queue) noteResult(j *job, r result) {
 		q.finish(j, result{err: client.ErrNotQueued})
 	case client.IsRefusal(r.err):
 		q.log.Warn("a trade was refused", "ticket", ticketOf(j.entry.Key), "code", client.CodeOf(r.err))
+		q.blockage = nil
 		q.finish(j, r)
 	default:
 		q.backlog = append(q.backlog, j)

@@ -3,6 +3,7 @@
 package notes
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
@@ -26,6 +28,11 @@ type Commitment struct {
 	Deadline time.Time `json:"deadline"`
 	Listed   bool      `json:"listed,omitempty"`  // it is only an office's word
 	Offered  bool      `json:"offered,omitempty"` // the agent has held it to the limits as an offer of the member's own
+
+	Ledger digest.Hash `json:"ledger,omitzero"` // on which the agent made it
+	// Tickets name the entries of the outbox that may hold the member's acceptances of the deal. It has none if anything else commits the member to it.
+	Tickets []string `json:"tickets,omitempty"`
+	Refused bool     `json:"refused,omitempty"` // only in a note: the acceptance of its one ticket can never be saved
 }
 
 // CommitmentOf returns what a deal commits one of its parties to.
@@ -38,13 +45,30 @@ const suffix = ".note"
 // Folder returns that of a profile's notes. Only an agent makes it, so a profile that has none keeps no notes.
 func Folder(profile string) string { return filepath.Join(profile, "agent", "notes") }
 
-// Leave durably notes a party's side of an offer. Call it before the offer or its acceptance leaves the process.
+// Leave durably notes a party's side of an offer. Call it before the offer leaves the process.
 func Leave(profile string, o *deal.Offer, party string) error {
+	return leave(profile, o, "", CommitmentOf(o.Deal, &o.Terms, party))
+}
+
+// CommandTicket begins the ticket of a command's acceptance. That counts as queued until a note says that it was refused.
+const CommandTicket = "command-"
+
+// LeaveAcceptance is Leave for an offer that the member accepts. Call refused if that acceptance can never be saved.
+func LeaveAcceptance(profile string, o *deal.Offer) (refused func(), _ error) {
+	c, ticket := CommitmentOf(o.Deal, &o.Terms, o.Taker()), CommandTicket+rand.Text()
+	c.Tickets = []string{ticket}
+	refusal := c
+	refusal.Refused = true
+	refused = func() { _ = leave(profile, o, "."+ticket+".refused", refusal) } // or else it counts until the offer lapses
+	return refused, leave(profile, o, "."+ticket, c)
+}
+
+func leave(profile string, o *deal.Offer, part string, c Commitment) error {
 	if _, err := os.Stat(Folder(profile)); o.Kind != deal.KindDeal || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	path := filepath.Join(Folder(profile), o.Deal.String()+suffix)
-	data, err := json.Marshal(CommitmentOf(o.Deal, &o.Terms, party))
+	path := filepath.Join(Folder(profile), o.Deal.String()+part+suffix)
+	data, err := json.Marshal(c)
 	if err == nil {
 		err = plain.AsFolderOwner(path, func() error { return plain.Replace(path, data) })
 	}
@@ -54,7 +78,7 @@ func Leave(profile string, o *deal.Offer, party string) error {
 	return nil
 }
 
-// Take gives keep each note, and removes it once keep has succeeded. Calls may overlap.
+// Take gives keep each note, a refusal after its acceptance, and removes it once keep has succeeded. Calls may overlap.
 func Take(profile string, keep func(Commitment) error) error {
 	files, _ := os.ReadDir(Folder(profile)) // a folder that is gone has no notes
 	for _, f := range files {
