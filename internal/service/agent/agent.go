@@ -107,7 +107,7 @@ func (a *Agent) openFiles(dir string) error {
 	if err := plain.MakeDir(notes.Folder(a.options.Profile)); err != nil {
 		return err
 	}
-	a.census.open(dir)
+	a.census.open()
 	return migrateQueue(context.Background(), dir, a.outbox)
 }
 

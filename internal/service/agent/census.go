@@ -84,7 +84,7 @@ func errNoCensus(why error) error {
 		"until an office has listed them (%v); repeat the request once one answers", why)
 }
 
-func (s *census) open(string) { s.wanted, s.changed = make(chan struct{}, 1), make(chan struct{}) }
+func (s *census) open() { s.wanted, s.changed = make(chan struct{}, 1), make(chan struct{}) }
 
 func (s *census) facts() (_ censusFacts, changed <-chan struct{}) {
 	s.mu.Lock()

@@ -15,7 +15,7 @@ func TestADealWaitsForTheOfficeUnlessThatHasJustFailed(t *testing.T) {
 	for sinceFailure, want := range map[time.Duration]time.Duration{2 * time.Second: 0, time.Minute: answerTakes} {
 		bubble.Test(t, func(t *testing.T) {
 			var s census
-			s.open("")
+			s.open()
 			s.fail(errors.New("the office is down"))
 			answered := make(chan struct{})
 			go func() {
