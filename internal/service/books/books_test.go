@@ -160,11 +160,18 @@ type model struct {
 }
 
 func newModel(t *testing.T, m *markettest.Market, trades []*client.Trade) *model {
+	return modelOf(trades, func(saved *client.Trade) deal.Verdict {
+		v, err := deal.Judge(saved, m.Roster)
+		must(t, err)
+		return v
+	})
+}
+
+func modelOf(trades []*client.Trade, judge func(*client.Trade) deal.Verdict) *model {
 	o := &model{deals: map[deal.ID]*deal.Terms{}, accepted: map[deal.ID]uint64{}, ended: map[deal.ID]uint64{}, kinds: map[energy.Kind]uint64{}}
 	told, adjusted := make(map[string]bool), make(map[deal.ID]deal.Adjustment)
 	for _, saved := range trades {
-		v, err := deal.Judge(saved, m.Roster)
-		must(t, err)
+		v := judge(saved)
 		o.verdicts = append(o.verdicts, v)
 		o.kinds[v.Kind]++
 		switch id := v.Deal.String(); {

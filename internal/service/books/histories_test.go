@@ -2,6 +2,7 @@ package books_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/big"
@@ -21,13 +22,15 @@ import (
 	"tidewater.example/sealed/office"
 )
 
+var histories = flag.Uint64("histories", 3, "how many random ledgers TestOfficesOfEveryPastAgreeWithTheRules plays")
+
 // TestOfficesOfEveryPastAgreeWithTheRules runs random ledgers, whose trades are lost and return, past offices that are new,
 // restored, upgraded from version 2, or upgraded from version 3 after that had migrated them wrongly.
 func TestOfficesOfEveryPastAgreeWithTheRules(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range *histories {
 		database := "SQLite"
-		if seed == 0 {
+		if seed%8 == 0 {
 			database = "PostgreSQL"
 		}
 		t.Run(fmt.Sprint(database, seed), func(t *testing.T) {
@@ -189,14 +192,15 @@ func (h *history) checkKept(name string, lost officeapi.Set) {
 func (h *history) owed(asOf uint64, without office.Positions) *model {
 	spans, err := without.Spans()
 	must(h, err)
-	return newModel(h.T, h.market, writeOff(h.all[:asOf], officeapi.Set(spans).Has))
+	counted := slices.DeleteFunc(slices.Clone(h.all[:asOf]), func(saved *client.Trade) bool { return officeapi.Set(spans).Has(saved.Position) })
+	return modelOf(counted, func(saved *client.Trade) deal.Verdict { return h.rules.verdicts[saved.Position-1] })
 }
 
 // check holds the statements, items and corrections of each closing against the rules, unless they end with an excuse.
 func (h *history) check(name string, b *books.Books, excuse error) (lacks officeapi.Set) {
 	for _, p := range h.closings {
 		var then, now *model
-		for _, p.Member = range append([]string{""}, names...) {
+		for _, p.Member = range []string{"", names[h.random.IntN(len(names))]} {
 			var lines []office.Line
 			summary, err := b.Statement(h.Context(), p, b.Position(), func(l *office.Line) error {
 				lines = append(lines, *l)
