@@ -46,6 +46,7 @@ After the loss, the agent must sign the same terms again and refuse any others. 
 A withdrawal would have served as the pledge, but it is in its author's inbox, where every controller would have met it. So the pledge's author is a key that follows from the terms. No inbox has it, and a repeat checks the terms by the author's tag, with no read.
 
 **It is the dearest cure here.** A deal between agents is now two trades and two calls, and every offer that lapses is one. Offers need the ledger. Statements count pledges among the refused trades. Positions move, so the tutorial's closing became `--as-of 4`.
+On four local dealers, `POST /v1/offers` under a dated key took 3.8, 3.9 and 4.1 ms at the median with 0.4.0, and 100 ms in each of three runs with the pledge. The runs alternated, with 200 offers one after another. That is the wait for a block, so a maker of many offers must ask for them side by side.
 The command and the SDKs save no pledge. They never promised to refuse other terms, and their deals are still one call.
 
 ## What is left
