@@ -19,8 +19,8 @@ const (
 
 // keepStaged writes an uploaded roster that is not yet served, unless it is on disk already.
 func (m *members) keepStaged(r *member.Roster) error {
-	m.reloading.Lock()
-	defer m.reloading.Unlock()
+	m.writing.Lock()
+	defer m.writing.Unlock()
 	named := r.Ref()
 	path := m.path + stagedInfix + fmt.Sprintf(stagedFormat, named.Number, named.Digest[:8])
 	if _, err := os.Stat(path); err == nil || r.Number <= m.roster.Load().Number {
