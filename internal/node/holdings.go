@@ -31,9 +31,20 @@ type proof struct {
 	// votedAt is the last height at which an earlier run may have vouched for batches. That block can
 	// yet be sealed on the old vote, so the node asks for it, and must hold its columns too.
 	votedAt uint64
+	// keptAt is the height of the block beside the watermark, or 0. That file names no ledger, and may be left from another.
+	keptAt uint64
 
 	caughtUpAt atomic.Uint64 // the tip when it had first caught up and knew its seat, or 0
 	complete   atomic.Bool   // it durably holds its columns up to both
+}
+
+// lastVote is votedAt, or else the height after the kept block, unless that lies beyond a tip at which the node has caught up.
+// A quorum held the block before a sealed one, so the ledger cannot be further behind than that.
+func (p *proof) lastVote(tip uint64) uint64 {
+	if p.keptAt > tip+1 {
+		return p.votedAt
+	}
+	return max(p.votedAt, p.keptAt+1)
 }
 
 // holdsUpTo reports whether the node has its column of every batch up to a height, on its disk or in its archive.
@@ -62,10 +73,11 @@ func (bf *backfill) noteDebt() error {
 		held = tip.Header.Height
 	}
 	reached := max(held, bf.before.Height, max(bf.before.Signed, 1)-1)
+	bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
 	if kept, err := bf.keptTip(); err == nil {
+		bf.proof.keptAt = kept.Header.Height
 		reached = max(reached, kept.Header.Height)
 	}
-	bf.proof.votedAt = reached + 1 // the first prepare at a height leaves no record
 	if held < reached || bf.before.Unsure {
 		if err := bf.mark.OweColumns(); err != nil {
 			return err
@@ -89,7 +101,7 @@ func (bf *backfill) prove() error {
 		return nil
 	}
 	p.caughtUpAt.CompareAndSwap(0, v.Tip.Height)
-	height := max(p.caughtUpAt.Load(), p.votedAt)
+	height := max(p.caughtUpAt.Load(), p.lastVote(v.Tip.Height))
 	if bf.awaitsOldVote(v) || !bf.holdsUpTo(height) {
 		return nil
 	}
@@ -110,7 +122,9 @@ func (bf *backfill) prove() error {
 }
 
 // awaitsOldVote reports whether the next block is one for which the dealer may have voted in an earlier run.
-func (bf *backfill) awaitsOldVote(v *view) bool { return v.dealer && v.Tip.Height < bf.proof.votedAt }
+func (bf *backfill) awaitsOldVote(v *view) bool {
+	return v.dealer && v.Tip.Height < bf.proof.lastVote(v.Tip.Height)
+}
 
 // settledHeight returns the last block whose columns have had time to arrive.
 func (v *view) settledHeight() uint64 { return max(v.Tip.Height, readyLag) - readyLag }

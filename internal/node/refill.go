@@ -263,7 +263,12 @@ func (h archiveHost) CountHolders(ctx context.Context, id batch.ID, m *batch.Man
 	for seat, dealer := range v.dealers {
 		calls.Go(func() {
 			columns, err := remote.At(h.Network, dealer).ColumnsOf(ctx, id, m)
-			if err == nil && len(columns) > 0 && (len(columns) > 1 || columns[0].Seat == seat) && m.CheckColumns(v.Ledger, columns) == nil {
+			if err != nil || len(columns) == 0 {
+				return
+			}
+			// A dealer that has spares answers with the asker's column, which it cannot make without its own.
+			shown := len(columns) > 1 || columns[0].Seat == seat || columns[0].Seat == v.seat
+			if shown && m.CheckColumns(v.Ledger, columns) == nil {
 				held.Add(1)
 			}
 		})
