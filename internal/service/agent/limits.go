@@ -105,6 +105,9 @@ func (l Limits) checkLife(deadline, now time.Time) error {
 
 // checkBeside holds a commitment against the limits on all of them together. With a refusal it returns the others that count towards that limit.
 func (l Limits) checkBeside(c commitment, all iter.Seq[commitment]) (rivals []commitment, _ error) {
+	if l.plainlyFits(c, all) {
+		return nil, nil
+	}
 	var costly []commitment
 	own := c.cost(l.MaxPrice)
 	total := own
@@ -128,6 +131,30 @@ func (l Limits) checkBeside(c commitment, all iter.Seq[commitment]) (rivals []co
 		return costly, overLimit("max_cost", l.MaxCost, "with its other deals and open offers the member would pay %d or more", (total+millionths-1)/millionths)
 	}
 	return nil, nil
+}
+
+// plainlyFits reports whether a commitment would fit even if all that it meets were delivered in one quarter of an hour.
+// It copies nothing, which matters to a market-maker with thousands of open offers.
+func (l Limits) plainlyFits(c commitment, all iter.Seq[commitment]) bool {
+	from, to := c.Start.Truncate(quarter), c.End.Add(quarter-1).Truncate(quarter)
+	room, cost := uint64(l.MaxWhPerQuarter), c.cost(l.MaxPrice)
+	if c.Wh > room {
+		return false
+	}
+	room -= c.Wh
+	for other := range all {
+		if cost > 0 {
+			cost = min(cost+other.cost(l.MaxPrice), pastAnyCost)
+		}
+		if other.Sells != c.Sells || !other.Start.Before(to) || !other.End.After(from) {
+			continue
+		}
+		if other.Wh > room {
+			return false
+		}
+		room -= other.Wh
+	}
+	return cost <= l.MaxCost*millionths
 }
 
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -91,6 +91,9 @@ func TestTheFullestQuarterIsThatOfAFullSearch(t *testing.T) {
 				want = max(want, sum)
 			}
 		}
+		if (Limits{MaxWhPerQuarter: want - 1}).plainlyFits(c, slices.Values(all)) {
+			t.Fatalf("%+v among %+v is said to fit within %d Wh", c, all, want-1)
+		}
 		if got := fullestQuarter(c, all); got.wh != want {
 			t.Fatalf("%+v among %+v: got %+v, want %d Wh", c, all, got, want)
 		}
