@@ -54,9 +54,12 @@ type Evidence struct {
 // WithDoubts returns the entries of a list for an Outcome of some trades.
 func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 	slipped, positions := make(map[share.Mark]bool), make(map[share.ID]uint64)
+	unread := make(map[share.ID]bool) // written off while an outbox was recovered, so that it never had their slips
 	for _, s := range ev.Slips {
 		if s.Mark != nil {
 			slipped[*s.Mark] = true
+		} else {
+			unread[s.ID] = true
 		}
 	}
 	for _, t := range trades {
@@ -71,7 +74,7 @@ func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 				freed = earlier.Doubt == Freed
 			}
 		}
-		if freed && !e.Void && !slipped[e.Mark] {
+		if freed && !e.Void && !slipped[e.Mark] && !unread[e.ID] {
 			entries[i].Doubt = Freed
 		}
 	}
