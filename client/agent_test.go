@@ -50,7 +50,9 @@ func (g *grid) serveAgent(profile string) func(operation, key string, body []byt
 func (g *grid) serveAgentOn(profile string, listener net.Listener) func(operation, key string, body []byte, answer any) int {
 	// These tests' deliveries have fixed dates, and some of their offers stay open for a day.
 	const limits = "max_days_ahead = 36500\nmax_days_past = 36500\nmax_offer_minutes = 2880\n"
-	g.must(os.WriteFile(filepath.Join(profile, agent.LimitsFile), []byte(limits), 0o600))
+	if _, err := os.Stat(filepath.Join(profile, agent.LimitsFile)); err != nil {
+		g.must(os.WriteFile(filepath.Join(profile, agent.LimitsFile), []byte(limits), 0o600))
+	}
 	a, err := agent.Open(agent.Options{Profile: profile, Log: slog.New(slog.DiscardHandler)})
 	g.must(err)
 	var running sync.WaitGroup

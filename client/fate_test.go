@@ -378,7 +378,9 @@ func TestAGatewaySeesTheSameCallsWhateverAnOffersFate(t *testing.T) {
 	g.must(err)
 	t.Cleanup(l.Close)
 	contact, _ := g.runOfficeAs(l.Member(readtest.Settlement), filepath.Join(t.TempDir(), "books.db"))
-	call := g.serveAgent(g.installWith(client.Office(contact)))
+	profile := g.installWith(client.Office(contact))
+	g.must(os.WriteFile(filepath.Join(profile, agent.LimitsFile), []byte("max_days_past = 1\n"), 0o600)) // so that counting its deals is quick
+	call := g.serveAgent(profile)
 	tips := func(offer *deal.Offer) int {
 		before := g.calls(api.GatewayServiceTipProcedure)
 		if call("GET /v1/offers/"+offer.Deal.String(), "", nil, nil) != 200 {
