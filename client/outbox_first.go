@@ -22,7 +22,16 @@ type seniority struct {
 
 func (o *Outbox) claimSeniority(key string) (s seniority) {
 	sum := sha256.Sum256([]byte(key))
-	f, err := os.OpenFile(filepath.Join(o.where, fmt.Sprintf("accepting-%x", sum[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	path := filepath.Join(o.where, fmt.Sprintf("accepting-%x", sum[:12]))
+	_ = plain.AsFolderOwner(path, func() error { // without the rights there is no file
+		s = seniorityBy(path)
+		return nil
+	})
+	return s
+}
+
+func seniorityBy(path string) (s seniority) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return s
 	}

@@ -61,6 +61,18 @@ func Accepts(l *client.Ledger, data []byte) (ID, *Terms) {
 	return newID(l.ID(), terms.Expires, b.Terms), terms
 }
 
+// Cancels returns the terms of the deal that a body would cancel, or nil. Like Accepts, it checks no signature.
+func Cancels(data []byte) *Terms {
+	if !claimsDeal(data) {
+		return nil
+	}
+	b, terms, err := decodeBody(data)
+	if err != nil || b.Kind != KindCancel {
+		return nil
+	}
+	return terms
+}
+
 // A claim is the signature that a verdict rests on.
 type claim struct {
 	key       client.PublicKey

@@ -2,12 +2,14 @@ package office
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 func TestAWatchIsCurrentOnlyWhileNothingIsKnownToBeMissing(t *testing.T) {
 	live, catchingUp, stale := &officeapi.Pong{TimeMs: 1}, &officeapi.Pong{}, &officeapi.Pong{TimeMs: 1, StaleMs: 13_000}
+	trade := func(ms int64) intake { return intake{frames: 3, position: 9, tradesAt: time.UnixMilli(ms)} }
 	type step struct {
 		intake
 		current, ping bool
@@ -25,6 +27,18 @@ func TestAWatchIsCurrentOnlyWhileNothingIsKnownToBeMissing(t *testing.T) {
 		"frames have come while it verified": {
 			{intake{frames: 3, position: 9, waiting: true}, false, false},
 			{intake{frames: 3, position: 10}, true, false},
+		},
+		"a narrow link brings one trade after another": {
+			{trade(1000), true, false}, {trade(1300), true, false}, {trade(1600), true, false}, {trade(1900), true, false},
+			{trade(2200), false, true},
+			{trade(2500), false, false},
+			{intake{frames: 1, pong: live, position: 9}, true, false},
+			{trade(4000), true, false},
+		},
+		"the office says that the stream has fallen behind": {
+			{intake{frames: 1, pong: live, position: 9}, true, false},
+			{intake{frames: 1, pong: catchingUp, position: 9}, false, true},
+			{intake{frames: 1, pong: live, position: 9}, true, false},
 		},
 		"a slow caller has held the office up": {
 			{intake{frames: maxUnverified, pong: live, position: 300, waiting: true}, false, false},

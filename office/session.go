@@ -234,7 +234,11 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, waiting f
 		err = s.verify(ctx)
 	}
 	position, wasCurrent := s.watch.progress.position, s.currency.current
-	if s.currency.take(intake{frames: len(burst), pong: pong, position: position, waiting: waiting()}) {
+	in := intake{frames: len(burst), pong: pong, position: position, waiting: waiting()}
+	if len(s.items) > 0 {
+		in.tradesAt = time.Now()
+	}
+	if s.currency.take(in) {
 		s.watch.deadlines.pingSoon()
 	}
 	if len(s.items)+len(s.gap.Returned) == 0 && pong == nil && s.currency.current == wasCurrent {

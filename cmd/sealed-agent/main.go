@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/sealed/internal/base/logqueue"
 	"tidewater.example/sealed/internal/ops/cli"
 	"tidewater.example/sealed/internal/service/agent"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 const defaultAddress = "127.0.0.1:7450"
@@ -92,6 +94,13 @@ func (c *command) run(ctx context.Context) error {
 	defer log.Close()
 	c.Log = slog.New(slog.NewJSONHandler(log, nil))
 
+	// What root wrote in the profile would lock its owner's agent out, and the owner's links could lead root anywhere.
+	owner, err := plain.BecomeOwnerOf(filepath.Join(c.Profile, "agent"), c.Profile)
+	if err != nil {
+		return fmt.Errorf("the profile belongs to user %d, whom root cannot become (%w); run the agent as that user", owner, err)
+	} else if owner != 0 {
+		c.Log.Info("root has started the agent on another user's profile, so it runs as that user", "uid", owner)
+	}
 	limitCores()
 	limitMemory(0)
 	announce := func(address net.Addr) { fmt.Printf("http://%v\n", address) }

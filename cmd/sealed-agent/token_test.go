@@ -38,4 +38,19 @@ func boundAStolenToken(t *testing.T, c *devnet.Cluster) {
 	cancel := fmt.Sprint("POST /v1/trades/", decode[struct{ ID client.ID }](t, accepted).ID, "/cancellation")
 	p.passes("max_offer_minutes", cancel+"?expires="+later.Format(time.RFC3339), "", "")
 	p.call(200, cancel, "", "")
+
+	// Nor may it give away what the member earned last month, by any road.
+	buyer, err := client.Open(c.ProfileDir("m7"))
+	must(t, err)
+	defer buyer.Close()
+	terms.Start, terms.End, terms.Expires = delivery.AddDate(0, -1, 0), delivery.AddDate(0, -1, 1), time.Time{}
+	earned, err := deal.Propose(context.Background(), m, terms)
+	must(t, err)
+	cancellation, err := deal.ProposeCancel(context.Background(), buyer, &earned.Terms, time.Time{})
+	must(t, err)
+	body, err := cancellation.Body()
+	must(t, err)
+	p.passes("max_days_past", "POST /v1/deals", client.NewKey(), asJSON(cancellation))
+	p.passes("max_days_past", "POST /v1/trades?to=m7", client.NewKey(), string(body))
+	p.passes("max_days_past", cancel, "", asJSON(map[string]any{"deal": deal.Details{ID: earned.Deal, Terms: &earned.Terms}}))
 }

@@ -12,6 +12,10 @@
 
 Two other ways were rejected. Proving the tip again would call a gateway just after the member's own trades. Waiting until the watch's time has passed the end of the hold-up depends on the member's clock, and a fast one would have meant minutes of 503.
 
-**Cost.** One ping for each time that 256 frames have waited and been taken. After an office has been behind, the outage lasts until the next pong, which is up to 30 s.
+**A second tester broke the first fix** with a link of 100 KB/s, on which no buffer ever fills: the agent said `more: false` for a minute. Looking for a part of a frame did not help, since TLS shows nothing of a record until all of it has come.
+Only a pong can mark the end of what is on a link, and a ping after every trade would be 40,000 a second at the peak. So a watch pings once five bursts of trades have come within a second of each other, or the office says that the stream has fallen behind.
+On a link so narrow that one trade takes over a second, a watch is still called current until its next routine pong. Its cursor and its time stay right.
+
+**Cost.** One ping for each time that 256 frames have waited and been taken, and one for each burst of a member whose trades come back to back. After an office has been behind, the outage lasts until the next pong, which is up to 30 s.
 
 **Test.** `TestAWatchIsCurrentOnlyWhileNothingIsKnownToBeMissing` and `TestAFeedThatHasBeenFullSaysThatMoreMayFollow`.

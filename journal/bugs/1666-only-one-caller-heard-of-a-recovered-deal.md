@@ -10,4 +10,6 @@
 
 **Fix.** It keeps its own position at the return, and tells every caller that may have passed the trade before then. Only the page that reaches that position tells, since a caller that goes back would otherwise be sent back at every page.
 
+A second tester found that a watch which is still catching up may be behind a caller that joins it later. So that position moves on until the watch is current.
+
 **Test.** `TestEveryCallerThatPassedAReturnedTradeIsTold`.

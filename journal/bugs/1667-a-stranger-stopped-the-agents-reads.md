@@ -8,6 +8,8 @@
 
 **Cause.** That path took all eight places of the limiter by its claimed length, and the server had a deadline only for the header.
 
-**Fix.** That path takes no place, and only a POST is weighed by its length. Every read and write has a deadline. A connection that has shown no token is closed after one answer, and at most 512 such stay open.
+**Fix.** That path takes no place, and only a POST is weighed by its length. Every read and write has a deadline. A connection that has shown no token is closed after one answer, and their number is bounded.
+
+The first fix closed the oldest of 512 after 250 ms. A second tester's 3,000 honest requests from Python's asyncio, which opens all its connections before it writes, then lost 512 to 1,536. The bound now follows the limit on open files, and the grace is 2 s.
 
 **Test.** `TestStrangersTakeNoPlaceThatACallerNeeds` and `TestOnlySoManyStrangersStayConnected`, in simulated time.

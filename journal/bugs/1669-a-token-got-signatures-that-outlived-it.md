@@ -10,4 +10,6 @@
 
 **Fix.** A commitment records whether it was checked as the member's own offer, and only then vouches for one. `max_offer_minutes` bounds cancellations too.
 
+A second tester had a token cancel sales that were delivered 40 days before. So a cancellation that takes the member's pay away, signed or accepted by any operation, is held to `max_days_past`.
+
 **Test.** The scene "stolen token" of `TestAControllerNeedsOnlyTheAgent`.

@@ -14,6 +14,8 @@ Checking links by hand would have raced with their owner. Giving the whole proce
 
 Node has no rights for one thread, so TypeScript under root writes its two caches through no link of another user's. That check can be raced, so run such a program as the profile's owner.
 
+A second tester found two more roads: a new file in the outbox, and an agent that root had started. That agent now becomes the profile's owner for good.
+
 **Cost.** One `lstat` for each write by root, and a new thread if the profile is another user's.
 
 **Test.** `TestAKeyThatRootReplacesStaysItsOwners` and `TestALinkInAProfileLeadsRootNowhereThatItsOwnerCannotWrite`.

@@ -55,9 +55,9 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 	return out, err
 }
 
-// placePlainAcceptance holds a trade whose body accepts a deal to the limits, since it binds the member whichever operation saves it.
+// placePlainAcceptance holds a trade whose body accepts or cancels a deal to the limits, since it binds the member whichever operation saves it.
 // The member's side goes by its own name, because the request may name any counterparty.
-func (a *Agent) placePlainAcceptance(ctx context.Context, id deal.ID, terms *deal.Terms, r client.Request, until time.Time) (*outcome, error) {
+func (a *Agent) placePlainAcceptance(ctx context.Context, offer *deal.Offer, r client.Request, until time.Time) (*outcome, error) {
 	before := a.Roster()
 	naming, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -65,9 +65,9 @@ func (a *Agent) placePlainAcceptance(ctx context.Context, id deal.ID, terms *dea
 	if err != nil {
 		return nil, a.unlessAwaitingDecree(before, err)
 	}
-	offer := &deal.Offer{Kind: deal.KindDeal, Deal: id, Terms: *terms, Maker: terms.Seller}
-	if name == terms.Seller {
-		offer.Maker = terms.Buyer
+	offer.Maker = offer.Seller
+	if name == offer.Seller {
+		offer.Maker = offer.Buyer
 	}
 	return a.placeWithinLimits(ctx, offer, r, until)
 }

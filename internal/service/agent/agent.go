@@ -151,7 +151,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	a.resume(ctx, 0)
 	background.Go(func() { a.keepResuming(ctx) })
-	server := newServer(ctx, a.handler(), a.options.Log)
+	server := newServer(ctx, a.handler(), maxStrangers(), a.options.Log)
 	defer server.Close()
 	failed, ended := make(chan error, 1), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

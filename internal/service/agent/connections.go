@@ -3,25 +3,27 @@ package agent
 // Any process on the machine can connect to the agent. This file keeps one that lacks the token from using up what a caller needs.
 
 import (
+	linked "container/list"
 	"context"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/sealed/api"
 )
 
-const (
-	// maxStrangers bounds the connections that have yet to show the token, and so the files and the memory that they take.
-	maxStrangers = 512
-	// strangersGrace is how long such a connection is safe from newer ones, so that a burst of true callers closes none of its own.
-	strangersGrace = 250 * time.Millisecond
-)
+// strangersGrace is how long a connection that has yet to show the token is safe from newer ones.
+const strangersGrace = 2 * time.Second
+
+// maxStrangers returns how many such connections may be open, which leaves the agent files for its work. A lower bound would
+// close true callers' connections, since a program that makes thousands of requests at once opens them all before it writes.
+func maxStrangers() int { return api.NewConnections().Lasting() }
 
 // newServer returns a server on which every read and write has a deadline. Only a caller that has shown the token may stay idle.
-func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
-	var unknown strangers
+func newServer(ctx context.Context, handler http.Handler, mostStrangers int, log *slog.Logger) *http.Server {
+	unknown := strangers{most: mostStrangers, places: make(map[net.Conn]*linked.Element)}
 	return &http.Server{
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -50,8 +52,11 @@ func noteToken(r *http.Request) {
 
 // strangers holds the connections that have yet to show the token, the oldest first.
 type strangers struct {
-	mu   sync.Mutex
-	open []stranger
+	most int
+
+	mu     sync.Mutex
+	open   linked.List // of stranger
+	places map[net.Conn]*linked.Element
 }
 
 type stranger struct {
@@ -61,24 +66,33 @@ type stranger struct {
 
 // admit makes room by closing the oldest. It holds the listener up until that one has had its grace, or has gone.
 func (s *strangers) admit(c net.Conn) {
+	for oldest, full := s.tryAdmit(c); full; oldest, full = s.tryAdmit(c) {
+		if time.Since(oldest.accepted) < strangersGrace {
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		oldest.Close()
+		s.remove(oldest.Conn)
+	}
+}
+
+func (s *strangers) tryAdmit(c net.Conn) (oldest stranger, full bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.open) >= maxStrangers && time.Since(s.open[0].accepted) < strangersGrace {
-		s.mu.Unlock()
-		time.Sleep(time.Millisecond)
-		s.mu.Lock()
+	if s.open.Len() >= s.most {
+		return s.open.Front().Value.(stranger), true
 	}
-	if len(s.open) >= maxStrangers {
-		s.open[0].Close()
-		s.open = slices.Delete(s.open, 0, 1)
-	}
-	s.open = append(s.open, stranger{c, time.Now()})
+	s.places[c] = s.open.PushBack(stranger{c, time.Now()})
+	return stranger{}, false
 }
 
 func (s *strangers) remove(c net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open = slices.DeleteFunc(s.open, func(other stranger) bool { return other.Conn == c })
+	if place, listed := s.places[c]; listed {
+		s.open.Remove(place)
+		delete(s.places, c)
+	}
 }
 
 // A patientWriter counts the deadline for writing from each write, since a request may first wait for minutes.

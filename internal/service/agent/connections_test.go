@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,10 +37,12 @@ func (l pipes) send(t *testing.T, request string) net.Conn {
 	return near
 }
 
+const fewStrangers = 64
+
 // serveWithNoLedger runs the server of an agent that can only refuse.
 func serveWithNoLedger(t *testing.T) pipes {
 	l, a := pipes{conns: make(chan net.Conn)}, &Agent{token: "token"}
-	server := newServer(context.Background(), a.handler(), slog.New(slog.DiscardHandler))
+	server := newServer(context.Background(), a.handler(), fewStrangers, slog.New(slog.DiscardHandler))
 	go server.Serve(l)
 	t.Cleanup(func() {
 		server.Close()
@@ -99,7 +102,7 @@ func TestOnlySoManyStrangersStayConnected(t *testing.T) {
 		caller := l.send(t, withToken)
 		requireAnswer(t, caller)
 		oldest := l.send(t, "")
-		for range maxStrangers {
+		for range fewStrangers {
 			l.send(t, "")
 		}
 		requireAnswer(t, l.send(t, withToken))
@@ -109,5 +112,23 @@ func TestOnlySoManyStrangersStayConnected(t *testing.T) {
 		}
 		go io.WriteString(caller, withToken)
 		requireAnswer(t, caller)
+	})
+}
+
+func TestACallerThatOpensManyConnectionsBeforeItWritesLosesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := serveWithNoLedger(t)
+		var callers sync.WaitGroup
+		for range 4 * fewStrangers {
+			c := l.send(t, "")
+			callers.Go(func() {
+				time.Sleep(time.Second)
+				go io.WriteString(c, withToken)
+				if _, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil {
+					t.Error("a true caller is cut off:", err)
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

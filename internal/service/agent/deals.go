@@ -214,7 +214,7 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 			if err != nil {
 				return nil, err
 			}
-			return offer, a.checkCancellation(offer)
+			return offer, a.checkCancellation(offer, true)
 		},
 	})
 	if err != nil {

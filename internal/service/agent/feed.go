@@ -30,7 +30,8 @@ type feed struct {
 // A recovery is the return of a trade that was written off. Every cursor from the trade's position up to that moment may have passed it by.
 // The feed cannot tell its callers apart, so it tells whoever asks from such a cursor.
 type recovery struct {
-	at    uint64          // the feed's position when the trade returned
+	at    uint64          // the feed's position when it was first current after the return; one that is catching up may be behind a caller
+	fixed bool            // at no longer moves
 	woken map[uint64]bool // the cursors at which it has ended a wait; on an idle ledger a caller comes back with the same one
 }
 
@@ -53,7 +54,7 @@ func (f *feed) indexAfter(position uint64) int {
 func (f *feed) take(news *office.News) {
 	for _, item := range news.Items {
 		if item.Returned {
-			f.noteReturn(item.Position, news.Cursor)
+			f.noteReturn(item.Position)
 		}
 		if item.Ending() > 0 {
 			f.end(item)
@@ -66,7 +67,12 @@ func (f *feed) take(news *office.News) {
 		}
 	}
 	for _, position := range news.Gap.Returned {
-		f.noteReturn(position, news.Cursor)
+		f.noteReturn(position)
+	}
+	for _, r := range f.returned {
+		if !r.fixed {
+			r.at, r.fixed = news.Cursor.Position, news.Current
+		}
 	}
 	f.latest = *news
 	f.latest.Items = nil
@@ -76,8 +82,8 @@ func (f *feed) take(news *office.News) {
 	}
 }
 
-func (f *feed) noteReturn(position uint64, at office.Cursor) {
-	f.returned[position] = &recovery{at: at.Position, woken: make(map[uint64]bool)}
+func (f *feed) noteReturn(position uint64) {
+	f.returned[position] = &recovery{woken: make(map[uint64]bool)}
 }
 
 // end marks the deal that a trade ends, which was live when the office sent it.

@@ -147,3 +147,15 @@ func TestAFeedThatHasBeenFullSaysThatMoreMayFollow(t *testing.T) {
 		t.Error("more may follow, though the watch has since called itself current")
 	}
 }
+
+func TestAWatchThatIsCatchingUpTellsACallerAheadOfAReturnedTrade(t *testing.T) {
+	f, returned := newFeed(office.Cursor{Position: 2}), pushed(1, deal.KindDeal, 1)
+	returned.Returned = true
+	early := newsAt(2, returned)
+	early.Current = false
+	f.take(early)
+	f.take(newsAt(9, pushed(7, deal.KindDeal, 2)))
+	if p, news := f.page(7, 9, time.Time{}); !news || !slices.Equal(p.Returned, []uint64{1}) {
+		t.Errorf("the caller is told of %v", p.Returned)
+	}
+}

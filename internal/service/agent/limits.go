@@ -95,6 +95,15 @@ func (l Limits) check(t *deal.Terms, signsOffer bool, now time.Time) error {
 	return nil
 }
 
+// checkCancellation holds the end of a deal to the limit on the past, if the deal pays the member. A thief could otherwise give away all that it has earned.
+func (l Limits) checkCancellation(t *deal.Terms, party string, now time.Time) error {
+	isPaid := t.Price > 0 && t.Seller == party || t.Price < 0 && t.Buyer == party
+	if isPaid && now.Sub(t.Start) > time.Duration(l.MaxDaysPast)*day {
+		return overLimit("max_days_past", l.MaxDaysPast, "the member would not be paid for a delivery that started at %s, and it is now %s", stamp(t.Start), stamp(now))
+	}
+	return nil
+}
+
 // checkLife holds an offer that the member signs to its limit. Nothing can withdraw one, so it outlasts a token that is replaced.
 func (l Limits) checkLife(deadline, now time.Time) error {
 	if deadline.Sub(now) > time.Duration(l.MaxOfferMinutes)*time.Minute {

@@ -33,7 +33,7 @@ func (a *Agent) commitAcceptance(ctx context.Context, o *deal.Offer, key string)
 // was lowered. But an acceptance vouches for no offer of its deal, since it can be made up, and is held to no limit on its life.
 func (a *Agent) commit(ctx context.Context, o *deal.Offer, c commitment) error {
 	if o.Kind != deal.KindDeal {
-		return nil
+		return a.checkCancellation(o, c.Offered)
 	}
 	c.Ledger = a.member.Ledger().ID()
 	if counted, err := a.commitments.repeat(c); counted {
@@ -72,14 +72,17 @@ func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) 
 	return limits, limits.check(terms, signsOffer, now)
 }
 
-// checkCancellation holds a new offer to cancel to the one limit that concerns it.
-func (a *Agent) checkCancellation(o *deal.Offer) error {
+// checkCancellation holds a cancellation that the member signs or accepts to the limits that concern it.
+func (a *Agent) checkCancellation(o *deal.Offer, signsOffer bool) error {
 	limits, err := loadLimits(a.options.Profile)
 	if err != nil {
 		return err
 	}
 	now, _ := a.member.Clock()
-	return limits.checkLife(o.Deadline(), now)
+	if !signsOffer {
+		return limits.checkCancellation(&o.Terms, o.Taker(), now)
+	}
+	return cmp.Or(limits.checkCancellation(&o.Terms, o.Maker, now), limits.checkLife(o.Deadline(), now))
 }
 
 // fatesAtOnce is how many commitments makeRoom asks about before it tries the new one again.

@@ -74,7 +74,10 @@ func (a *Agent) save(ctx context.Context, in *saveInput) (*outcome, error) {
 		return a.lookUpOr(ctx, r, leastLookup, client.ErrMalformed.Errorf("the Content-Encoding is %q; send the body as it is", in.Encoding))
 	}
 	if id, terms := deal.Accepts(a.member.Ledger(), in.RawBody); terms != nil {
-		return a.placePlainAcceptance(ctx, id, terms, r, in.until())
+		return a.placePlainAcceptance(ctx, &deal.Offer{Kind: deal.KindDeal, Deal: id, Terms: *terms}, r, in.until())
+	}
+	if terms := deal.Cancels(in.RawBody); terms != nil {
+		return a.placePlainAcceptance(ctx, &deal.Offer{Kind: deal.KindCancel, Terms: *terms}, r, in.until())
 	}
 	return a.place(ctx, r, in.until())
 }

@@ -69,3 +69,17 @@ func writeAs(owner *syscall.Stat_t) error {
 	sets[0].Effective |= sets[0].Permitted & (1 << unix.CAP_DAC_READ_SEARCH)
 	return unix.Capset(&header, &sets[0])
 }
+
+// BecomeOwnerOf is AsOwnerOf for the whole process, and for good. It returns the user that root has become, or zero.
+func BecomeOwnerOf(paths ...string) (uid int, _ error) {
+	owner := otherOwner(paths)
+	if owner == nil {
+		return 0, nil
+	}
+	_ = syscall.Setgroups(nil) // a user namespace may forbid this
+	err := syscall.Setgid(int(owner.Gid))
+	if err == nil {
+		err = syscall.Setuid(int(owner.Uid))
+	}
+	return int(owner.Uid), err
+}
