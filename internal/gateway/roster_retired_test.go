@@ -58,3 +58,17 @@ func TestAReplacedKeyIsToldApartFromARemovedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyThatAnEarlierLedgerRetiredGetsNoRoster(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		members := r.gateway.Load().members
+		before := members.roster.Load()
+		first := &member.Roster{Ledger: before.Ledger, Number: 1, Cards: slices.Clone(before.Cards)}
+		first.Cards[0].Until = 1
+		first.Endorsements = []genesis.Endorsement{genesis.Endorse(r.authority, first.Digest())}
+		r.must(first.Verify(r.genesis))
+		members.adopt(first)
+		_, err := r.client.Roster(r.ctx, r.as(0), &api.RosterRequest{AtLeast: 1})
+		r.want(code.UnknownMember, err)
+	})
+}

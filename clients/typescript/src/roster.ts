@@ -183,11 +183,13 @@ export class Roster {
     return card && (card.until === 0 || Math.max(number, 1) < card.until) ? { sign: unhex(card.sign), read: unhex(card.read) } : undefined;
   }
 
-  /** @internal Returns all the cards of a name, the oldest first. */
+  /** @internal Returns the cards that a name has held, the oldest first. One that the first roster retires is from an earlier ledger. */
   cardsOf(name: string): Period[] {
     const periods =
       this.#periods.get(name) ??
-      this.#file.cards.filter((card) => card.name === name).map((card) => ({ ...card, sign: unhex(card.sign), read: unhex(card.read) }));
+      this.#file.cards
+        .filter((card) => card.name === name && card.until !== 1)
+        .map((card) => ({ ...card, sign: unhex(card.sign), read: unhex(card.read) }));
     this.#periods.set(name, periods);
     return periods;
   }

@@ -91,3 +91,14 @@ test("every byte of a member's key file is checked", (t) => {
     assert.throws(() => openProfile(dir), /key is damaged/);
   }
 });
+
+test("a card that the first roster retires is none of its name's cards", () => {
+  const file = JSON.parse(roster.text());
+  const [old, fresh] = [8, 9].map((seed) => new Keys(new Uint8Array(32).fill(seed)).address);
+  const card = ({ sign, read }: Address, since: number, until: number) => ({ name: "ann", sign: hex(sign), read: hex(read), since, until });
+  const unsigned: Roster = Reflect.construct(Roster, [{ ...file, cards: [card(old, 0, 1), card(fresh, 2, 0)] }]);
+  assert.deepEqual(
+    unsigned.cardsOf("ann").map(({ since }) => since),
+    [2],
+  );
+});

@@ -45,7 +45,10 @@ func TestRetiredKeysAndNamesCarryOverToANewLedger(t *testing.T) {
 		}
 		plan, err := proposal(l, AdmitMembers, 2, named(l, "leaves", 6)).Plan(l.Genesis, first)
 		if err != nil || !strings.Contains(plan.String(), "An earlier card had this name") {
-			t.Errorf("a former name gives %v: %v", err, plan)
+			t.Fatalf("a former name gives %v: %v", err, plan)
+		}
+		if earlier := plan.Roster.CardsBefore(plan.Roster.Cards[len(plan.Roster.Cards)-1]); len(earlier) > 0 {
+			t.Errorf("a member that returns must answer for cards that never held here: %+v", earlier)
 		}
 	}
 }

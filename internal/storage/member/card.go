@@ -26,6 +26,10 @@ type Card struct {
 // Retired reports whether the member has left, or has replaced these keys.
 func (c *Card) Retired() bool { return c.Until != 0 }
 
+// NeverHeld reports whether the first roster lists the card as retired already. Such a card is
+// from an earlier ledger, and is listed only so that its keys are not admitted again.
+func (c *Card) NeverHeld() bool { return c.Until == 1 }
+
 // Code implements wire.Value.
 func (c *Card) Code(w *wire.Codec) {
 	w.String(&c.Name, committee.MaxText)

@@ -334,13 +334,13 @@ func (r *Roster) AddressesOf(name string) (addresses []share.Address) {
 	return addresses
 }
 
-// CardsBefore returns the cards that a member had before one of r's cards, the oldest first. All of them are retired.
+// CardsBefore returns the cards that a member held on this ledger before one of r's cards, the oldest first. All of them are retired.
 func (r *Roster) CardsBefore(card Card) (earlier []Card) {
 	if card.Since <= 1 { // no roster came before, which spares most members the search
 		return nil
 	}
 	for i := range r.Cards {
-		if c := &r.Cards[i]; c.Name == card.Name && c.Since < card.Since {
+		if c := &r.Cards[i]; c.Name == card.Name && c.Since < card.Since && !c.NeverHeld() {
 			earlier = append(earlier, *c)
 		}
 	}
