@@ -31,7 +31,7 @@ type salvageCommand struct {
 
 	From    uint64        `placeholder:"POSITION" help:"The first position to print."`
 	To      uint64        `placeholder:"POSITION" help:"The last position to print. Give the history's last if no member has a later receipt, nor one of that block."`
-	Without []ledger.Span `placeholder:"POSITIONS" help:"Trades that count as written off if they cannot be opened, as in 5-9,12."`
+	Without []ledger.Span `placeholder:"POSITIONS" help:"Trades that count as written off if their data is lost, as in 5-9,12."`
 	Format  settle.Format `default:"json" enum:"json,csv" help:"json or csv."`
 	Books   string        `placeholder:"FILE" help:"In place of printing the trades, put them into this new database, for sealed statement --books."`
 
@@ -84,7 +84,7 @@ func (c *salvageCommand) describeEnd(end *salvage.End, roster *client.Roster) {
 	fmt.Fprintf(os.Stderr, "The history ends at position %d, in block %d of %s, under roster %d.\n",
 		end.Last(), end.Height, time.UnixMilli(int64(end.TimeMs)).UTC().Format(time.RFC3339), end.Roster.Number)
 	if end.Missing > 0 {
-		fmt.Fprintf(os.Stderr, "No folder has %d of its blocks, so any write-off in those is unknown. Add the operators' archives if you can.\n", end.Missing)
+		fmt.Fprintf(os.Stderr, "No folder has %d of its blocks, so a write-off in those may be unknown. Add the operators' archives if you can.\n", end.Missing)
 	}
 	if end.Cut != nil {
 		fmt.Fprintf(os.Stderr, "It may have gone on, with more trades and a later roster: %v\n", end.Cut)

@@ -10,6 +10,6 @@
 
 **Fix.** Salvage records them in the table `salvage`, with a checksum, and `ClosedBooks.Ask` gives them to the same `CheckLosses` that the client calls.
 
-**Cost.** Books of 0.4.0 have no such table. They now repeat a closing on its own word, but cannot notice one that leaves out its `--without`.
+**Cost.** Books of 0.4.0 have no such table. They cannot notice a closing that leaves out its `--without`. Repeating one on its own word was a mistake ([1526](1526-old-books-dropped-any-trade-that-was-named.md)).
 
 **Test.** `TestSalvagedBooksRefuseWhatAnOfficeRefuses`.

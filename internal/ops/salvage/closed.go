@@ -194,7 +194,7 @@ func (c *ClosedBooks) Ask(ctx context.Context, p office.Period, corrects bool, a
 	if err != nil {
 		return nil, err
 	}
-	return summary, p.CheckLosses(summary, c.writtenOff(p), corrects)
+	return summary, c.checkLosses(p, summary, corrects)
 }
 
 func (c *ClosedBooks) checkMember(ctx context.Context, name string) error {
@@ -227,12 +227,21 @@ func (c *ClosedBooks) checkEnd(p office.Period, corrects bool) error {
 	return nil
 }
 
-// writtenOff returns the trades that were ever written off. Books with no record must take the word of the closing that they repeat.
-func (c *ClosedBooks) writtenOff(p office.Period) []client.Span {
+// checkLosses holds the trades that a question leaves out against those that were ever written off.
+// Books with no record know of no write-off but of the trades that they still lack.
+func (c *ClosedBooks) checkLosses(p office.Period, summary *office.Summary, corrects bool) error {
 	if c.record != nil {
-		return c.record.WrittenOff
+		return p.CheckLosses(summary, c.record.WrittenOff, corrects)
 	}
 	closed, _ := p.Without.Spans() // the answer has checked both
 	corrected, _ := p.StillWithout.Spans()
-	return ledger.Spans(nil).With(slices.Concat(closed, corrected)...)
+	claimed := ledger.Spans(nil).With(slices.Concat(closed, corrected)...)
+	if err := p.CheckLosses(summary, claimed, corrects); err != nil {
+		return err // it is wrong even if the caller is right about the write-offs
+	}
+	if p.CheckLosses(summary, nil, corrects) != nil {
+		return client.ErrWrittenOff.Errorf("the question leaves out trades that these books have, and they do not record whether those were ever written off; " +
+			"check the positions, and if they are right, make the books again with `sealed salvage --books`")
+	}
+	return nil
 }

@@ -98,7 +98,10 @@ func TestSalvagedBooksRefuseWhatAnOfficeRefuses(t *testing.T) {
 		t.Errorf("a changed record gives %v", err)
 	}
 	w.alter(path, `DROP TABLE salvage`) // as release 0.4.0 left its books
-	w.ask(path, repeated, mistyped, question{"a new closing", plainly, ""})
+	w.ask(path, mistyped, question{"a new closing", plainly, ""},
+		question{"a closing that is repeated", closedAt(3, ""), ""},
+		question{"a closing without a trade that was never lost", closedAt(3, "1"), client.ErrWrittenOff},
+	)
 }
 
 func TestARunThatStopsEarlyKnowsHowTheHistoryEnds(t *testing.T) {

@@ -15,9 +15,26 @@ import (
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/storage/disk"
 	"tidewater.example/sealed/internal/storage/spares"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
-// A dealer serves from two places besides its history. This file reads both, through the code by which a dealer does.
+// A dealer serves from three places besides its blocks and columns. This file reads them, through the code by which a dealer does.
+
+// registries are those in nodes' snapshots, by their digests. They keep what decrees did, even once the
+// decrees' blocks are lost. Nothing vouches for one but a sealed header that names its digest.
+type registries map[digest.Hash]*ledger.RegistryRecord
+
+// add takes a store's first and last snapshots. The first has the boxes of a grant that was revoked later.
+func (r registries) add(s *store.Store) {
+	_, latest, _ := s.Snapshot() // a young ledger has none, and the blocks serve in place of a damaged one
+	for _, snapshot := range [][]byte{s.Base().State, latest} {
+		var state ledger.State
+		if wire.Unmarshal(snapshot, &state) == nil {
+			record := state.RegistryRecord()
+			r[record.Digest()] = record
+		}
+	}
+}
 
 // spareColumns are those that one dealer kept for seats that were absent. A threshold of pools has every trade only together with them.
 type spareColumns struct {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
@@ -22,11 +24,15 @@ func SaveDeposit(path string, d *deposit.Deposit) error {
 	return config.Create(path, disk.WithChecksum(d.Encode()), 0o644)
 }
 
-// LoadDeposit reads such a file, and leaves out the dealings that are damaged.
+// LoadDeposit reads such a file, and leaves out the dealings that are damaged. It fails if too few are left to give the key.
 func LoadDeposit(g *genesis.Genesis, path string) (*deposit.Deposit, error) {
 	d, err := depositor.Read(disk.OS, path, g)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("--deposit: %s: %v; try another copy, such as a file deposit-EPOCH in any node's data folder", path, err)
+	}
+	if good, needed := d.Dealers().Len(), d.Committee.Size().Threshold(); good < needed {
+		return nil, code.Damaged.Errorf("--deposit: %s is damaged or cut short: it has %d good dealings, and it takes %d; "+
+			"try another copy, such as a file deposit-%d in any node's data folder", path, good, needed, d.Committee.Epoch)
 	}
 	return d, nil
 }
@@ -55,11 +61,13 @@ func RecoverVaultKey(g *genesis.Genesis, depositPath string, partPaths ...string
 	return d.Recover(parts...)
 }
 
-// LoadReceipts reads and verifies receipts. Each path is a file, or a folder that holds nothing else.
+// LoadReceipts reads and verifies receipts. Each path is a file, or a folder that holds nothing else but hidden files.
 func LoadReceipts(g *genesis.Genesis, paths ...string) (receipts []*client.Receipt, _ error) {
 	for _, path := range paths {
 		files := []string{path}
-		if entries, err := os.ReadDir(path); err == nil && len(entries) > 0 {
+		entries, err := os.ReadDir(path)
+		entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), ".") })
+		if err == nil && len(entries) > 0 {
 			files = nil
 			for _, e := range entries {
 				files = append(files, filepath.Join(path, e.Name()))

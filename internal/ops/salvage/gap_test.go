@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,14 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/base/wire"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/ops/salvage"
+	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
+	"tidewater.example/sealed/internal/storage/disk"
+	"tidewater.example/sealed/internal/storage/store"
 )
 
 // archivesWithout returns two pools' archives, which both lack some blocks.
@@ -59,4 +65,40 @@ func TestSalvageGoesOnPastAMissingClosingBlock(t *testing.T) {
 		w.order(w.offer(nil, 1))
 		w.expect(w.witnessed(), w.archivesWithout(w.Closing(1).Header.Height), w.all(), "")
 	})
+}
+
+func TestASnapshotStandsInForDecreesWhoseBlocksAreLost(t *testing.T) {
+	w, office, audit := newWreck(t, ledgertest.New(t, 4)), share.NewKeys([32]byte{7}), share.NewAuditSecret()
+	withBoxes := func(d ledger.Decree) ledger.Decree {
+		d.Boxes = genesis.FillBoxes(d.BoxesDue(w.State.Registry), audit)
+		return d
+	}
+	w.decree(withBoxes(ledger.Decree{Act: ledger.SetAuditKey, AuditKey: audit.Public()}))
+	w.FinishHandover()
+	before := w.order(w.offer(nil, 1)).Header.Height
+	_, key := office.GrantKey()
+	w.decree(withBoxes(ledger.Decree{Act: ledger.IssueGrant, Grant: genesis.Grant{Key: key, From: 1}}))
+	w.decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	w.order(w.offer(nil, 1))
+	archives := w.archivesWithout(before, before+1, before+2)
+	w.keys.Grantees = []*share.Keys{office}
+	plan := w.witnessed()
+	plan.Without = ledger.Spans{{First: 1, Last: 1}}
+	w.expect(plan, archives, []string{"written off"}, code.NoAuditKey)
+
+	folder := w.folder(0, w.Blocks[:1], false)
+	s, err := store.Open(disk.OS, filepath.Join(folder, "history"))
+	ok(t, err)
+	ok(t, s.PutSnapshot(1, wire.Marshal(w.State))) // salvage goes by its content, wherever it lies
+	ok(t, errors.Join(s.Sync(), s.Close()))
+	w.expect(plan, append(archives, folder), []string{"written off", w.all()[1]}, "")
+
+	plan.Genesis, plan.Keys = w.Genesis, w.keys
+	plan.Remains, err = salvage.OpenRemains(t.Context(), w.Genesis.ID(), append(archives, folder), func(err error) { t.Log(err) })
+	ok(t, err)
+	defer plan.Remains.Close()
+	end, err := plan.Run(t.Context(), func(*client.Trade) error { return nil })
+	if err != nil || end.WrittenOff.String() != "1" {
+		t.Errorf("it knows of the write-offs %v: %v", end.WrittenOff, err)
+	}
 }

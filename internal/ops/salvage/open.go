@@ -23,7 +23,7 @@ import (
 type Keys struct {
 	Vault group.Scalar
 	Audit []*share.AuditSecret
-	// Grantees may have held a grant. The audit keys that were ever sealed to them are taken from genesis and the decrees.
+	// Grantees may have held a grant. The audit keys that were ever sealed to them are taken from genesis, the decrees and nodes' snapshots.
 	Grantees []*share.Keys
 	// LostAudit are the audit keys that nobody has any more. Their trades count as written off.
 	LostAudit []group.Encoded
@@ -33,6 +33,9 @@ type Keys struct {
 // because a grant that was issued late carries the keys of earlier trades.
 func (r *Remains) auditSecrets(ctx context.Context, g *genesis.Genesis, grantees []*share.Keys) []*share.AuditSecret {
 	secrets := OpenBoxes(grantees, g.Boxes)
+	for _, record := range r.registries {
+		secrets = append(secrets, OpenBoxes(grantees, record.Boxes)...)
+	}
 	for b, err := range r.order(ctx, g) {
 		if err != nil {
 			break // the run itself reports that

@@ -115,8 +115,12 @@ type End struct {
 // Last returns the position of the history's last trade.
 func (e *End) Last() uint64 { return e.End() - 1 }
 
-func (e *End) add(b *ledger.Block) {
+// add takes the next block. A registry that its header names gives the write-offs of blocks that are missing.
+func (e *End) add(b *ledger.Block, registries registries) {
 	e.Missing += b.Header.Height - e.Height - 1
+	if record := registries[b.Header.Registry]; record != nil && e.Missing > 0 {
+		e.WrittenOff = e.WrittenOff.With(record.WrittenOff...)
+	}
 	e.Header = b.Header
 	for _, note := range b.Body.Notes {
 		if d := note.Decree; d != nil && d.Act == ledger.WriteOff {
@@ -130,7 +134,7 @@ func (r *Remains) end(ctx context.Context, g *genesis.Genesis) (end End) {
 	for b, err := range r.order(ctx, g) {
 		end.Cut = err
 		if err == nil {
-			end.add(b.Block)
+			end.add(b.Block, r.registries)
 		}
 	}
 	return end

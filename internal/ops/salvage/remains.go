@@ -35,12 +35,13 @@ type source interface {
 
 // Remains are what is left of a ledger's history.
 type Remains struct {
-	ledger    digest.Hash
-	histories []*history
-	spares    []spareColumns
-	locks     lockedBlocks
-	volumes   volumes
-	givenUp   ledger.Spans // the trades whose blocks may be missing
+	ledger     digest.Hash
+	histories  []*history
+	spares     []spareColumns
+	registries registries
+	locks      lockedBlocks
+	volumes    volumes
+	givenUp    ledger.Spans // the trades whose blocks may be missing
 
 	// The highest block that any folder shows a sign of, and that folder.
 	claimed  uint64
@@ -50,7 +51,7 @@ type Remains struct {
 // OpenRemains opens nodes' data folders, their history folders, and archives that are folders.
 // It tells warn of each part that it has to do without, now or during a run, when calls may overlap.
 func OpenRemains(ctx context.Context, ledgerID digest.Hash, folders []string, warn func(error)) (*Remains, error) {
-	r := &Remains{ledger: ledgerID, locks: lockedBlocks{seals: make(map[uint64][]*ledger.SealedHeader)}}
+	r := &Remains{ledger: ledgerID, registries: make(registries), locks: lockedBlocks{seals: make(map[uint64][]*ledger.SealedHeader)}}
 	for _, folder := range folders {
 		found := false
 		for _, dir := range []string{folder, filepath.Join(folder, node.HistoryDir)} {
@@ -146,6 +147,7 @@ func (r *Remains) addHistory(dir string, warn func(error)) {
 		return
 	}
 	r.histories = append(r.histories, &history{ledger: r.ledger, dir: dir, store: s, warn: warn})
+	r.registries.add(s)
 	reached, certain := s.Reached()
 	if tip := s.Tip(); tip != nil {
 		reached = max(reached, tip.Header.Height)

@@ -25,7 +25,7 @@ type Plan struct {
 
 	From, To uint64            // positions; zero for no bound
 	Receipts []*client.Receipt // verified; each must be found at its position, and without To one must be of the last block that has trades
-	Without  ledger.Spans      // trades that count as written off if they cannot be opened, since a lost ledger takes no decree
+	Without  ledger.Spans      // trades that count as written off if their data is lost, since a lost ledger takes no decree
 }
 
 // A run is a Plan under way.
@@ -69,7 +69,7 @@ func (p Plan) Run(ctx context.Context, take func(*client.Trade) error) (end End,
 			break
 		}
 		r.passGap(end.End(), b)
-		end.add(b.Block)
+		end.add(b.Block, p.Remains.registries)
 		if end.Trades > 0 {
 			r.traded = end.Height
 		}
@@ -200,10 +200,12 @@ func (r *run) report(ctx context.Context, j *job, t *client.Trade) error {
 func (r *run) isExcused(ctx context.Context, j *job, position uint64) bool {
 	trade := ledger.Span{First: position, Last: position}
 	switch {
-	case j.lock.lost || r.Without.Covers(trade):
+	case j.lock.lost:
 		return true
 	case errors.Is(j.unopened, code.NoAuditKey): // to forget a key's file is not to have lost the key
 		return false
+	case r.Without.Covers(trade):
+		return true
 	case r.writtenOff == nil:
 		r.writtenOff = new(r.Remains.end(ctx, r.Genesis).WrittenOff)
 	}

@@ -290,6 +290,7 @@ func TestOnlyAWriteOffOrTheOperatorsWordExcusesATradeThatCannotBeOpened(t *testi
 	w.decree(ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 5, Last: 5}}})
 	folders := w.folders(0, 1)
 	w.expect(salvage.Plan{}, folders, want, code.NoAuditKey)
+	w.expect(salvage.Plan{Without: ledger.Spans{{First: 1, Last: 6}}}, folders, want, code.NoAuditKey)
 	w.keys.LostAudit = []group.Encoded{key}
 	w.expect(w.witnessed(), folders, append(want, "written off", "written off"), "")
 }
