@@ -20,7 +20,7 @@ The rule was therefore also tried on real processes. Seven dealers, three of the
 In three runs, with 328 such trades, all 105 sets did. With release 0.4.0, 25 of 35 sets failed in one run.
 
 **A missing block** was first left to end the run, for fear that retired keys could fill the gap. They gain nothing by it: the first block after the gap must be sealed by the committee from before the gap, and all its copies must agree, which is what any other block is held to.
-So a gap within an epoch now costs only its own trades, which the operator must give up by name. A decree in the gap is lost with it, so the books may not know of a write-off, and then refuse a closing that names it.
+So a gap within an epoch now costs only its own trades, which the operator must give up by name. A decree in the gap is lost with it, but the nodes' snapshots keep its boxes and write-offs, which we at first overlooked ([1522](bugs/1522-salvage-missed-an-audit-key-in-a-snapshot.md)).
 Blocks with no trades are passed without being named, and salvage says how many. The drill had expected folders without their archives to fail at block 1. They now fail at the first gap that has trades, still before position 1, because nodes keep every closing block.
 A gap that takes the block which closes an epoch still ends the run ([1520](bugs/1520-salvage-stops-at-a-missing-closing-block.md)).
 
@@ -36,7 +36,7 @@ Genesis names the old roster by a digest, and the old ledger's end by a time. Bo
 
 | Where to check | Verdict |
 |---|---|
-| In `sign`, always | It guards the roster, but the ledger is running by then, and the end is already fixed. It is offered, for a holder who was not at the founding. |
+| In `sign`, always | It guards the roster, but the ledger is running by then, and the end is already fixed. It is offered, for a holder who was not at the founding. One who was is held to the terms that it checked ([1528](bugs/1528-terms-could-be-swapped-after-a-holders-check.md)). |
 | Put the old genesis into the proposal, and verify the roster's signatures | It stops a forged roster, but not a true one that is stale. |
 | In `genesis check --terms`, always (chosen) | Every operator and holder runs it before it agrees, and one honest operator that withholds its reveal stops the founding. |
 

@@ -269,6 +269,9 @@ func (c *genesisCheck) Run() error {
 		if err := setup.CheckAuditKey(g, secret); err != nil {
 			return err
 		}
+		if c.OldGenesis != "" {
+			recordChecked(g, c.AuditKey)
+		}
 	}
 	return setup.Review(os.Stdout, g, descriptors)
 }

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -51,7 +54,7 @@ func loadPredecessor(genesisPath, rosterPath string, ended time.Time) (*genesis.
 type ownPredecessorFlags struct {
 	OldGenesis string    `and:"old" placeholder:"FILE" help:"If the ledger follows one that has ended: your own copy of that one's genesis."`
 	OldRoster  string    `and:"old" placeholder:"FILE" help:"Your own copy of the roster that was last in force on that ledger."`
-	OldEnded   time.Time `placeholder:"TIME" help:"By when you know that ledger's last block to be dated. Genesis may name no earlier time."`
+	OldEnded   time.Time `placeholder:"TIME" help:"By when you know that ledger's last block to be dated. Genesis may name no earlier time, nor a later one that is still to come."`
 }
 
 // checkPredecessor holds genesis against those of the flags that are given.
@@ -76,6 +79,21 @@ func (f ownPredecessorFlags) checkTerms(terms *genesis.Genesis) error {
 			"give your own copies of its genesis and last roster, not the assembler's", terms.Predecessor.Ledger)
 	}
 	return setup.CheckEnd(terms.Predecessor, f.OldEnded, time.Now())
+}
+
+// checkToSign is checkPredecessor for a holder who signs with the key in a file. With no flags it goes by that holder's check of the terms.
+func (f ownPredecessorFlags) checkToSign(g *genesis.Genesis, p *authority.Proposal, keyPath string) error {
+	if err := f.checkPredecessor(g); err != nil || f.OldGenesis != "" || len(p.OldRoster) == 0 {
+		return err
+	}
+	return setup.MatchChecked(filepath.Dir(keyPath), g)
+}
+
+// recordChecked keeps a holder's check of the terms for checkToSign. The holder keeps its audit key beside its own.
+func recordChecked(terms *genesis.Genesis, auditKeyPath string) {
+	if err := setup.RecordChecked(filepath.Dir(auditKeyPath), terms); err != nil {
+		fmt.Fprintf(os.Stderr, "This check cannot be recorded: %v. Give --old-genesis and --old-roster again when you sign admit-old-members.\n", err)
+	}
 }
 
 type proposeAdmitOldMembers struct {

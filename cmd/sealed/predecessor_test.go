@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/crypto/share"
+	"tidewater.example/sealed/internal/ops/authority"
 	"tidewater.example/sealed/internal/protocol/genesis"
 	"tidewater.example/sealed/internal/protocol/ledger/ledgertest"
 	"tidewater.example/sealed/internal/storage/member"
@@ -25,6 +26,9 @@ func TestTermsThatFollowALedgerAreHeldAgainstAPartysOwnFiles(t *testing.T) {
 	yesterday := time.Now().Add(-24 * time.Hour)
 	dated := files
 	dated.OldEnded = yesterday
+	planned := files
+	planned.OldEnded = yesterday.Add(48 * time.Hour)
+	tomorrow := func(p **genesis.Predecessor) { (*p).EndedMs += 48 * 3600_000 }
 
 	for name, c := range map[string]struct {
 		flags  ownPredecessorFlags
@@ -32,7 +36,10 @@ func TestTermsThatFollowALedgerAreHeldAgainstAPartysOwnFiles(t *testing.T) {
 		reason string
 	}{
 		"true terms":             {dated, func(**genesis.Predecessor) {}, ""},
-		"an end that is to come": {files, func(p **genesis.Predecessor) { (*p).EndedMs += 48 * 3600_000 }, ""},
+		"an end that is to come": {planned, tomorrow, ""},
+		"an end that surprises":  {dated, tomorrow, "runs until"},
+		"a late end and no time": {files, tomorrow, "runs until"},
+		"an end by a fast clock": {files, func(p **genesis.Predecessor) { (*p).EndedMs += 24*3600_000 + 300_000 }, ""},
 		"no files":               {ownPredecessorFlags{}, func(**genesis.Predecessor) {}, "--old-roster: are missing"},
 		"no time":                {files, func(**genesis.Predecessor) {}, "--old-ended: is missing"},
 		"an early end":           {dated, func(p **genesis.Predecessor) { (*p).EndedMs-- }, "before --old-ended"},
@@ -46,4 +53,23 @@ func TestTermsThatFollowALedgerAreHeldAgainstAPartysOwnFiles(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestAHolderSignsTheOldMembersOnlyOfTheTermsThatItChecked(t *testing.T) {
+	g, dir := *ledgertest.New(t, 4).Genesis, t.TempDir()
+	g.Predecessor = &genesis.Predecessor{EndedMs: 1}
+	terms := g
+	terms.Reveals = nil
+	recordChecked(&terms, filepath.Join(dir, "audit.key"))
+	sign := func(p *authority.Proposal) error {
+		return ownPredecessorFlags{}.checkToSign(&g, p, filepath.Join(dir, "key"))
+	}
+	inherits := &authority.Proposal{OldRoster: []byte("{}")}
+	check(t, sign(inherits))
+
+	g.Predecessor.Roster[0]++
+	if err := sign(inherits); err == nil || !strings.Contains(err.Error(), "other terms than you checked") {
+		t.Errorf("terms that were swapped give %v", err)
+	}
+	check(t, sign(new(authority.Proposal)))
 }
