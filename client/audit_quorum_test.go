@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/protocol/attest"
@@ -60,5 +61,16 @@ func TestASplitThatWasKeptIsNotSentOnceItsAuditKeyIsReplaced(t *testing.T) {
 	_, err = m.SaveSplit(within(t, ample), splitter.Split(draft))
 	if sent := s.bad.count(api.GatewayServiceSubmitProcedure) - before; sent > 0 || code.Of(err) != code.StaleEpoch {
 		t.Errorf("it sent %d splits, and ended with %v", sent, err)
+	}
+}
+
+func TestARangeIsSettledWhateverExcuseComesForTheLedgersEnd(t *testing.T) {
+	t.Parallel()
+	s, _ := acrossAuditKeys(t)
+	s.setBoth(vice{tip: func(digest.Hash) (*attest.TipProof, error) { return nil, code.Overloaded }})
+	m := s.as(readtest.Settlement)
+	positions, err := positionsOf(m.SettleRange(within(t, ample), client.Range{To: 2}), func(uint64) bool { return true })
+	if err != nil || !slices.Equal(positions, []uint64{1, 2}) {
+		t.Errorf("it gives %v: %v", positions, err)
 	}
 }

@@ -88,18 +88,30 @@ func (m *Member) witness(r Range) func(context.Context, *gateway) (*ledger.Heade
 	}
 }
 
+// endWait bounds the wait for the ledger's end before a range is read.
+const endWait = 10 * time.Second
+
+// endIfPrompt is End for a caller that can do without it, and so leaves that caller most of its time. The
+// failure's code means nothing, since any gateway can choose it. Sealed blocks prove a range's trades with no quorum.
+func (m *Member) endIfPrompt(ctx context.Context) (end uint64, proven bool) {
+	wait := endWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	end, err := m.End(ctx)
+	return end, err == nil
+}
+
 func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error) {
 	from, empty, err := m.StartOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	if r.To > 0 && !r.Follow {
-		end, err := m.End(ctx)
-		if err == nil && end <= r.To {
-			err = code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
-		}
-		if err != nil && !errors.Is(err, code.Unconfirmed) { // without a quorum, the blocks themselves may show that it has not
-			return nil, err
+		if end, proven := m.endIfPrompt(ctx); proven && end <= r.To {
+			return nil, code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
 		}
 	}
 	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut, proofs: r.Proofs}
