@@ -16,31 +16,33 @@ import (
 
 func TestAWatchCallsNoOfferLapsedWhoseAcceptanceIsWrittenOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, 1648, `the accepted offer has lapsed`, func(t *testing.T) {
-		g := newMarket(t)
-		_, o := g.start(g.install(1))
-		offer, _ := g.acceptShortOffer(o)
-		g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: g.trades()}}})
-		hiding := vice{relays: func(q *read.Query) quorum.Seats {
-			if q.Secret == read.Confirmation {
-				return 0b1111
-			}
-			return 1
-		}}
-		g.bad.set(hiding)
-		g.good.set(hiding)
-		contact, _ := g.runOffice()
-		watch := office.New(g.member(2), contact).Watch(office.Cursor{})
-		watch.Expect(offer.Deadline())
-		for news, err := range watch.Follow(within(t, ample)) {
-			g.must(err)
-			if news.Lapsed(offer) {
-				t.Fatal("the accepted offer has lapsed")
-			} else if !news.Time.Before(offer.Deadline()) {
-				return
-			}
+	g := newMarket(t)
+	_, o := g.start(g.install(1))
+	offer, _ := g.acceptShortOffer(o)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: g.trades()}}})
+	hiding := vice{relays: func(q *read.Query) quorum.Seats {
+		if q.Secret == read.Confirmation {
+			return 0b1111
 		}
-	})
+		return 1
+	}}
+	g.bad.set(hiding)
+	g.good.set(hiding)
+	contact, _ := g.runOffice()
+	watch := office.New(g.member(2), contact).Watch(office.Cursor{})
+	watch.Expect(offer.Deadline())
+	for news, err := range watch.Follow(within(t, ample)) {
+		g.must(err)
+		if news.Lapsed(offer) {
+			t.Fatal("the accepted offer has lapsed")
+		} else if !news.Time.Before(offer.Deadline()) {
+			lost, later := office.Offered{Deadline: offer.Deadline()}, office.Offered{Deadline: offer.Deadline(), Made: offer.Deadline().Add(time.Hour)}
+			if news.Fate(lost) != office.OfferUnknown || news.Fate(later) != office.OfferLapsed {
+				t.Errorf("the offer is %s, and one that was made after the loss is %s", news.Fate(lost), news.Fate(later))
+			}
+			return
+		}
+	}
 }
 
 func TestAnOfferThatAnotherCopyHasCancelledIsNotAccepted(t *testing.T) {

@@ -37,10 +37,28 @@ type Entry struct {
 	Links
 }
 
-// Links are the office's word on what other trades of the inbox did to the deal that an entry accepts.
+// Links are the office's word on what other trades of the inbox have done to the deal that an entry accepts, voids or adjusts.
 type Links struct {
 	Repeats uint64 `json:"repeats,omitzero"`  // the position that accepted it first, if that is another
 	EndedBy uint64 `json:"ended_by,omitzero"` // the position that cancelled or voided it
+
+	// Adjusted is the adjustment that bills count, or zero if there is none.
+	Adjusted deal.Adjustment `json:"adjusted,omitzero"`
+	// Pending marks half of a void or an adjustment, which changes nothing until the other party has been sent it too.
+	Pending bool `json:"pending,omitzero"`
+}
+
+// An Amendment is an entry from before a cursor, whose deal the trade at a later position has ended or adjusted. That trade is not the member's.
+type Amendment struct {
+	At uint64 `json:"amended_at"`
+	Entry
+}
+
+// An InboxEnd is what an office says after a page of entries.
+type InboxEnd struct {
+	Gap
+	// Amended has those of the positions that the page covers, in order. If they fill a page themselves, more may follow the last.
+	Amended []Amendment `json:"amended,omitempty"`
 }
 
 // A Gap is what a caller that goes by a cursor may be missing, since the office cannot tell the parties of a trade that it has not read.
@@ -57,59 +75,115 @@ type Item struct {
 	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
 	// The office that passed it may have lacked it, or else this is a repeat. It is also set for a void whose other half is such a trade.
 	Returned bool `json:"returned,omitzero"`
-	// Amended is set by a watch for a void that comes again, with EndedBy, because the void to the other party has now ended its deal.
+	// Amended marks a trade that comes again because a void or an adjustment of its deal has taken effect, by a trade to the other party.
+	// It is the member's own half, or the deal's acceptance if the member was off the roster and was sent none.
 	Amended bool `json:"amended,omitzero"`
+	// AmendedAt is the position of that other trade.
+	AmendedAt uint64 `json:"amended_at,omitzero"`
 }
 
-// Place returns the position at which a watch gives the item, which is the trade's own unless it is Amended.
+// Place returns the position at which the item is given, and from which to go on. It is the trade's own unless the item is Amended.
 func (i *Item) Place() uint64 {
 	if i.Amended {
-		return i.EndedBy
+		return cmp.Or(i.AmendedAt, i.EndedBy)
 	}
 	return i.Position
 }
 
-// Ending returns the position that ended a deal, if the item is a cancellation or a whole void of it. Otherwise it is zero.
+// Ending returns the position that ended a deal, if the item is what tells of that. Otherwise it is zero.
 func (i *Item) Ending() uint64 {
 	switch {
 	case i.Deal != nil && i.Deal.Ends:
 		return i.Position
-	case i.Kind == deal.KindVoid:
+	case i.Kind == deal.KindVoid, i.Amended:
 		return i.EndedBy
 	}
 	return 0
 }
 
+// After returns the item with what another says of the same deal, since the office's word is as of when it was sent.
+// It returns the item itself if that is nothing new, and otherwise a copy.
+func (i *Item) After(other *Item) *Item {
+	if i.Deal == nil || other.Deal == nil || i.Deal.ID != other.Deal.ID || i.Kind == deal.KindCancel {
+		return i
+	}
+	links := i.Links
+	links.EndedBy = cmp.Or(links.EndedBy, other.EndedBy, other.Ending())
+	if other.Adjusted.Overrides(links.Adjusted) {
+		links.Adjusted = other.Adjusted
+	}
+	if own := i.Deal.Adjustment; links.EndedBy > 0 || own != nil && !own.Overrides(links.Adjusted) {
+		links.Pending = false
+	}
+	if links == i.Links {
+		return i
+	}
+	updated := *i
+	updated.Links = links
+	return &updated
+}
+
 // List yields the member's entries in order, a page at a time, without checking them against the ledger. An error ends it.
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
+		for page, err := range c.pages(ctx, q) {
+			if !yield(page.entries, err) {
+				return
+			}
+		}
+	}
+}
+
+// A listedPage is all that an office lists of some consecutive positions.
+type listedPage struct {
+	entries []Entry
+	amended []Amendment
+	full    bool // more may follow
+}
+
+// inOrder returns its entries by their places, with the amendments of the trades up to a cursor.
+// A later trade needs none, since the same listing gives it as it stands at the end. Nor does a member that wrote the change.
+func (p listedPage) inOrder(cursor uint64) []Amendment {
+	all := slices.DeleteFunc(slices.Clone(p.amended), func(a Amendment) bool {
+		return a.Position > cursor || slices.ContainsFunc(p.entries, func(e Entry) bool { return e.Position == a.At })
+	})
+	for _, e := range p.entries {
+		all = append(all, Amendment{Entry: e})
+	}
+	slices.SortFunc(all, func(a, b Amendment) int { return cmp.Compare(max(a.At, a.Position), max(b.At, b.Position)) })
+	return all
+}
+
+func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error] {
+	return func(yield func(listedPage, error) bool) {
 		request, err := newRequest(ctx, c, q, q.Until)
 		if err == nil {
 			err = checkWithin(q.After, request.Through+1)
 		}
 		var doubt error // of any page, which ends the sequence
 		for err == nil {
-			var page []Entry
+			var page listedPage
 			page, err = c.nextPage(ctx, request, request.Query.After == q.After)
-			answered := err == nil || len(page) > 0 && errors.Is(err, client.ErrUnconfirmed) // by an office that is being upgraded
+			answered := err == nil || len(page.entries) > 0 && errors.Is(err, client.ErrUnconfirmed) // by an office that is being upgraded
 			if answered && !yield(page, nil) {
 				return
 			}
 			doubt = cmp.Or(err, doubt)
-			if answered && len(page) == officeapi.InboxPage {
+			if answered && page.full {
 				err = nil
 			} else if err = doubt; err == nil {
 				return
 			}
 		}
-		yield(nil, err)
+		yield(listedPage{}, err)
 	}
 }
 
 // nextPage moves the request's cursor past the page that it returns.
-func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query], first bool) (page []Entry, err error) {
-	q := &request.Query
-	gap, err := call[Gap](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
+func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query], first bool) (listedPage, error) {
+	q, from := &request.Query, request.Query.After
+	var page []Entry
+	end, err := call[InboxEnd](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
 		inTime := !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until))
 		if e.Position <= q.After || e.Position > request.Through || !inTime || len(page) == officeapi.InboxPage {
 			return ErrBadInbox.Errorf("the office lists position %d out of order, or outside what was asked for", e.Position)
@@ -117,10 +191,26 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 		page, q.After = append(page, *e), e.Position
 		return nil
 	})
-	if err == nil && c.OnGap != nil && first && len(gap.Returned) > 0 {
-		c.OnGap(*gap)
+	listed := listedPage{entries: page, full: len(page) == officeapi.InboxPage}
+	if err != nil {
+		return listed, err
 	}
-	return page, err
+	if c.OnGap != nil && first && len(end.Returned) > 0 {
+		c.OnGap(end.Gap)
+	}
+	place := from
+	for _, a := range end.Amended {
+		if a.Position > from || a.At <= place || a.At > request.Through || listed.full && a.At > q.After {
+			return listedPage{}, ErrBadInbox.Errorf("the office amends position %d out of order, or outside what was asked for", a.Position)
+		}
+		place = a.At
+	}
+	listed.amended = end.Amended
+	if len(end.Amended) >= officeapi.InboxPage {
+		listed.entries = slices.DeleteFunc(page, func(e Entry) bool { return e.Position > place })
+		listed.full, q.After = true, place
+	}
+	return listed, nil
 }
 
 // An inbox rebuilds its trades in waves. A read spends most of its time waiting at the gateway for others to
@@ -142,16 +232,17 @@ func nextWave(width int, took time.Duration) int {
 
 // Inbox yields the member's trades in order. The office only says where they are, and each is then
 // rebuilt from the ledger. So the office can forge none. It can leave one out, which Member.Find would show.
+// A trade from before the cursor comes again, as Amended, if its deal has changed since. So go on from the last item's Place.
 func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {
 		width := leastWave
 		var given accepted
-		for page, err := range c.List(ctx, q) {
+		for listed, err := range c.pages(ctx, q) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for len(page) > 0 {
+			for page := listed.inOrder(q.After); len(page) > 0; {
 				began := time.Now()
 				items, errs := c.checkAll(ctx, page[:min(width, len(page))])
 				page, width = page[len(items):], nextWave(width, time.Since(began))
@@ -168,11 +259,16 @@ func (c *Client) Inbox(ctx context.Context, q Query) iter.Seq2[*Item, error] {
 	}
 }
 
-func (c *Client) checkAll(ctx context.Context, entries []Entry) ([]*Item, []error) {
+func (c *Client) checkAll(ctx context.Context, entries []Amendment) ([]*Item, []error) {
 	items, errs := make([]*Item, len(entries)), make([]error, len(entries))
 	var reads sync.WaitGroup
 	for i, e := range entries {
-		reads.Go(func() { items[i], errs[i] = c.Check(ctx, e) })
+		reads.Go(func() {
+			items[i], errs[i] = c.Check(ctx, e.Entry)
+			if errs[i] == nil {
+				items[i].Amended, items[i].AmendedAt = e.At > 0, e.At
+			}
+		})
 	}
 	reads.Wait()
 	return items, errs

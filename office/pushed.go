@@ -28,10 +28,10 @@ func (s *session) verify(ctx context.Context) error {
 		}
 		items, err := check(ctx, records[:alike])
 		for i, item := range items {
-			item.Amended = records[i].amended
+			item.Amended, item.AmendedAt = records[i].amended, records[i].amendedAt()
 			item.Returned = records[i].Returned && !item.Amended
-			if item.Amended && (item.Kind != deal.KindVoid || item.Place() <= s.watch.progress.position) {
-				continue // the void is for a key that is lost, or the member has had the trade that made it whole
+			if item.Amended && item.Place() <= max(s.watch.progress.position, item.Position) {
+				continue // the member has had the trade that changed the deal
 			}
 			if !item.Returned && item.Place() <= s.watch.progress.position {
 				return ErrBadInbox.Errorf("the office sends position %d out of order", item.Place())
@@ -49,8 +49,18 @@ func (s *session) verify(ctx context.Context) error {
 	return nil
 }
 
+// amendedAt returns the place of an amended record, which an office of the first protocol gives only as a void's ending.
+func (r pushed) amendedAt() uint64 {
+	if !r.amended {
+		return 0
+	}
+	return cmp.Or(r.standing.AmendedAt, r.EndedBy)
+}
+
 func (r pushed) entry() Entry {
-	return Entry{Position: r.Position, ID: r.ID, Time: time.UnixMilli(int64(r.TimeMs)).UTC(), Links: Links{Repeats: r.Repeats, EndedBy: r.EndedBy}}
+	adjusted := deal.Adjustment{Revision: r.standing.Revision, AmountWh: r.standing.AmountWh}
+	links := Links{Repeats: r.Repeats, EndedBy: r.EndedBy, Adjusted: adjusted, Pending: r.standing.Pending}
+	return Entry{Position: r.Position, ID: r.ID, Time: time.UnixMilli(int64(r.TimeMs)).UTC(), Links: links}
 }
 
 // open returns the items of records that have proofs, up to the first that fails.
@@ -146,9 +156,9 @@ func (s *session) rebuild(ctx context.Context, records []pushed) ([]*Item, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxSilence)
 	defer cancel()
-	entries := make([]Entry, len(records))
+	entries := make([]Amendment, len(records))
 	for i, r := range records {
-		entries[i] = r.entry()
+		entries[i].Entry = r.entry()
 	}
 	items, errs := s.watch.client.at(s.office).checkAll(ctx, entries)
 	for i, err := range errs {
@@ -159,14 +169,16 @@ func (s *session) rebuild(ctx context.Context, records []pushed) ([]*Item, error
 	return items, nil
 }
 
-// link sets the EndedBy of each deal that a later one of the items ends. The office's word on a deal is as of when it sent it.
+// link brings each of the items up to date with the later ones of its deal.
 func link(items []*Item) {
-	endings := make(map[deal.ID]uint64)
-	for _, item := range slices.Backward(items) {
-		if ending := item.Ending(); ending > 0 {
-			endings[item.Deal.ID] = ending
-		} else if item.Kind == deal.KindDeal && item.EndedBy == 0 {
-			item.EndedBy = endings[item.Deal.ID]
+	earlier := make(map[deal.ID][]int)
+	for i, item := range items {
+		if item.Deal == nil {
+			continue
 		}
+		for _, j := range earlier[item.Deal.ID] {
+			items[j] = items[j].After(item)
+		}
+		earlier[item.Deal.ID] = append(earlier[item.Deal.ID], i)
 	}
 }

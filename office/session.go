@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,9 +36,10 @@ var errStopped = errors.New("the caller has stopped")
 
 // A session is a watch's connection to one office.
 type session struct {
-	watch      *Watch
-	office     Contact
-	lastResort bool // all the other offices have just failed
+	watch       *Watch
+	office      Contact
+	tellsLosses bool // the office speaks officeapi.StandingProtocol
+	lastResort  bool // all the other offices have just failed
 	parting
 
 	keys      client.Address // of the office's member, as last proven
@@ -47,8 +49,10 @@ type session struct {
 	currency     currency
 	leaveFrom    time.Time // before which a stale office is borne with
 	began        time.Time
-	lot          float64 // see lag.outlastsPatience
-	block, batch []byte  // the last of each
+	lot          float64            // see lag.outlastsPatience
+	block, batch []byte             // the last of each
+	standing     officeapi.Standing // of the next record
+	losses       []officeapi.Loss   // the office's, as it last sent them
 	unverified   []pushed
 	revisited    map[revisit]bool
 	items        []*Item // verified, and not yet given
@@ -59,13 +63,15 @@ type session struct {
 type revisit struct {
 	position       uint64
 	amended, ended bool
+	standing       officeapi.Standing
 }
 
 // A pushed is a record with the whole of its proof.
 type pushed struct {
 	*officeapi.Record
-	proof   push.Proof
-	amended bool
+	proof    push.Proof
+	amended  bool
+	standing officeapi.Standing
 }
 
 // run gives news until the connection ends, and then has set the parting. It reports whether yield has refused more.
@@ -122,17 +128,18 @@ func (s *session) connect(ctx context.Context) (*tls.Conn, error) {
 	s.currency.through = end - 1
 
 	settings := c.settings(s.keys)
-	settings.NextProtos = []string{officeapi.WatchProtocol}
+	settings.NextProtos = officeapi.WatchProtocols()
 	opened := func(context.Context, string) (net.Conn, error) { return raw, nil }
 	conn, err := pin.Dialer(opened).Dial(ctx, s.office.Address, settings)
 	if err != nil {
 		return nil, s.office.refusal(err)
 	}
+	s.tellsLosses = conn.ConnectionState().NegotiatedProtocol == officeapi.StandingProtocol
 	request := &officeapi.Watch{
 		Ledger: c.member.Ledger().ID(), After: progress.position, Through: s.currency.through,
 		Epoch: progress.reader.Trusted().Epoch, Unproved: s.watch.ReadExpired,
 	}
-	if conn.ConnectionState().NegotiatedProtocol != officeapi.WatchProtocol {
+	if !slices.Contains(settings.NextProtos, conn.ConnectionState().NegotiatedProtocol) {
 		err = code.Unavailable.Errorf("the office is of a release that serves no watch; have it upgraded")
 	} else if err = send(conn, request); err != nil {
 		err = s.office.refusal(err)
@@ -204,7 +211,7 @@ func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message
 		}
 		pace.note(frame, time.Now())
 		switch frame.(type) {
-		case *officeapi.Block, *officeapi.Batch, *officeapi.Committee:
+		case *officeapi.Block, *officeapi.Batch, *officeapi.Committee, *officeapi.Standing, *officeapi.Losses:
 			left = time.Until(deadline)
 		default:
 			left = maxSilence
@@ -280,6 +287,12 @@ func (s *session) takeFrame(ctx context.Context, frame officeapi.Message) error 
 	case *officeapi.Batch:
 		s.batch = f.Shared
 		return nil
+	case *officeapi.Standing:
+		s.standing = *f
+		return nil
+	case *officeapi.Losses:
+		s.losses, s.watch.progress.losses = f.Spans, officeapi.JoinLosses(s.watch.progress.losses, f.Spans)
+		return nil
 	case *officeapi.Record:
 		s.takeRecord(f, false)
 		return nil
@@ -303,25 +316,29 @@ func (s *session) takeFrame(ctx context.Context, frame officeapi.Message) error 
 		return f.Err()
 	case *officeapi.Pong:
 		progress.reach(f.Position, s.timeOf(f))
+		if f.TimeMs != 0 && s.tellsLosses { // the office has sent what it has of the other losses
+			progress.losses = s.losses
+		}
 		s.watch.rosters.named(ctx, f.Roster.Number)
 	}
 	return nil
 }
 
 func (s *session) takeRecord(r *officeapi.Record, amended bool) {
-	behind := r.Returned || amended
+	behind, standing := r.Returned || amended, s.standing
+	s.standing = officeapi.Standing{}
 	if behind && len(r.Proof) == 0 && !s.watch.ReadExpired {
 		s.gap.Returned = append(s.gap.Returned, r.Position)
 		return
 	}
-	if behind {
-		key := revisit{r.Position, amended, r.EndedBy > 0}
+	if behind && (!amended || len(r.Proof) == 0) { // each adjustment can come as amended, and its place keeps it from coming twice
+		key := revisit{r.Position, amended, r.EndedBy > 0, standing}
 		if s.revisited[key] {
 			return
 		}
 		s.revisited[key] = true
 	}
-	s.unverified = append(s.unverified, pushed{r, push.Proof{Block: s.block, Batch: s.batch, Trade: r.Proof}, amended})
+	s.unverified = append(s.unverified, pushed{r, push.Proof{Block: s.block, Batch: s.batch, Trade: r.Proof}, amended, standing})
 }
 
 func (s *session) now() time.Time {

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/random"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/fate"
 )
 
@@ -20,7 +21,7 @@ const ErrExpiredCursor = code.ExpiredCursor
 // one for each attempt that fails while it has none.
 type News struct {
 	// Items are the member's trades, verified, in the order of their Place but for those that are Returned.
-	// A deal is live only if it has neither Repeats nor EndedBy. What ends it later comes as an item of its own.
+	// A deal is live only if it has neither Repeats nor EndedBy. What ends or adjusts it later comes as an item of its own.
 	// A watch itself marks the repeat of a deal that it has given. For one from before its cursor, Repeats is the office's word.
 	Items []*Item
 	// Gap has the trades that would be Returned or Amended items, but whose proofs the office no longer keeps. With Watch.ReadExpired there are none.
@@ -28,8 +29,10 @@ type News struct {
 
 	// Cursor is where to go on from. Store it after acting on the Items, which may then come again after a crash, so act by their IDs.
 	Cursor Cursor
-	// Time says that every trade of the member's from before then has been given. It is the office's word, and may be zero.
+	// Time says that every trade of the member's from before then has been given, but for the Losses. It is the office's word, and may be zero.
 	Time time.Time
+	// Losses are the trades that were written off before the office had read them. Any of them may be the member's.
+	Losses []Loss
 	// Current says that nothing is known to be missing: the watch has caught up with where the ledger ended when it
 	// last connected, the office is not behind, and no backlog has built up since, as one does behind a slow caller.
 	Current bool
@@ -42,11 +45,24 @@ type News struct {
 	ledger *client.Ledger
 }
 
+// A Loss is a span of written-off trades.
+type Loss = officeapi.Loss
+
 // Lapsed reports whether the offer can no longer be accepted, and any acceptance of it has been given by now. The maker's own
 // clock cannot say that, since an acceptance may be on its way. Call Watch.Expect, or an idle ledger may never get that far.
-// An offer for another ledger never lapses, since that ledger may have accepted it.
+// An offer does not lapse if another ledger or any of the Losses may have accepted it: see [News.Fate].
 func (n *News) Lapsed(o *deal.Offer) bool {
-	return fate.Of(Offered{Deadline: o.Deadline(), Ledger: o.Ledger}.facts(n.ledger, n.Time)) == fate.Lapsed
+	return n.Fate(Offered{Deadline: o.Deadline(), Ledger: o.Ledger}) == OfferLapsed
+}
+
+// Fate returns OfferOpen, OfferLapsed or OfferUnknown for an offer that none of the watch's items has accepted.
+// Set its Made, so that the Losses from before then do not count.
+func (n *News) Fate(o Offered) State {
+	facts := o.facts(n.ledger, n.Time)
+	for _, l := range n.Losses {
+		facts.Losses = append(facts.Losses, l.Times())
+	}
+	return fate.Of(facts)
 }
 
 // A Watch is the member's inbox, kept open. An office pushes each trade with its proof, which the
@@ -128,15 +144,16 @@ func retryAfter(err error) time.Duration {
 type progress struct {
 	ledger   *client.Ledger
 	reader   *client.PushReader
-	owner    owner           // zero until it is known
-	position uint64          // by an office's word
-	proven   uint64          // the position of the last trade that was given, or else the one that the caller gave
-	time     time.Time       // see News.Time
-	returned map[uint64]bool // by the position of each Returned trade that was given, whether it ended its deal
+	owner    owner            // zero until it is known
+	position uint64           // by an office's word
+	proven   uint64           // the position of the last trade that was given, or else the one that the caller gave
+	time     time.Time        // see News.Time
+	losses   []Loss           // see News.Losses
+	returned map[uint64]Links // those that each Returned trade was last given with, by its position
 }
 
 func (p *progress) news(office Contact) *News {
-	return &News{Cursor: Cursor{p.position, p.owner, p.reader.Trusted()}, Time: p.time, Office: office, ledger: p.ledger}
+	return &News{Cursor: Cursor{p.position, p.owner, p.reader.Trusted()}, Time: p.time, Losses: p.losses, Office: office, ledger: p.ledger}
 }
 
 func (p *progress) outage(office Contact, why error) *News {
@@ -178,24 +195,26 @@ func (p *progress) holdAgainst(end uint64) error {
 }
 
 // admit reports whether a verified item is to be given, and notes it. One watch gives a trade as Returned at most once,
-// and a void once more if it has since become whole.
+// and once more for each change of its deal's standing.
 func (p *progress) admit(item *Item) bool {
 	if item.Amended {
 		p.reach(item.Place(), item.Time)
 		return true
 	}
-	ended, given := p.returned[item.Position]
+	before, given := p.returned[item.Position]
 	if !item.Returned {
 		p.proven = item.Position
 		p.reach(item.Position, item.Time)
 		return !given
 	}
 	if p.returned == nil {
-		p.returned = make(map[uint64]bool)
+		p.returned = make(map[uint64]Links)
 	}
-	ends := item.Ending() > 0
-	p.returned[item.Position] = ended || ends
-	return !given || ends && !ended
+	changed := item.EndedBy > 0 && before.EndedBy == 0 || item.Adjusted.Overrides(before.Adjusted)
+	if !given || changed {
+		p.returned[item.Position] = item.Links
+	}
+	return !given || changed
 }
 
 // sleep waits for d, and reports whether the context is still live then.

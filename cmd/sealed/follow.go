@@ -22,7 +22,7 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 	if err != nil {
 		return err
 	}
-	w := o.Watch(cursor)
+	w, start := o.Watch(cursor), cursor.Position
 	w.ReadExpired = c.ReadExpired
 	if !c.Until.IsZero() {
 		w.Expect(c.Until)
@@ -59,8 +59,8 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 				return fmt.Errorf("--cursor: %w", err)
 			}
 		}
-		if c.ends(news) {
-			break
+		if c.ends(news) && (news.Current || len(news.Losses) == 0) { // until it is current, the office may yet send what another has lacked
+			return c.checkWhole(start, news.Losses)
 		}
 	}
 	return nil
@@ -84,6 +84,17 @@ func storeCursor(path string, cursor office.Cursor, out output) error {
 		return err
 	}
 	return plain.Replace(path, append(line, '\n'))
+}
+
+// checkWhole fails if the period after a position has trades that nobody can give.
+func (c *inboxCommand) checkWhole(after uint64, losses []office.Loss) error {
+	for _, l := range losses {
+		if when := l.Times(); l.Last > after && when.From.Before(c.Until) && !when.Until.Before(c.Since) {
+			return code.WrittenOff.Errorf("the trades from %s to %s were written off before the office had read them, so some of yours may be missing; all others are printed, and --after %d goes on behind them",
+				when.From.Format(time.RFC3339), when.Until.Format(time.RFC3339), l.Last)
+		}
+	}
+	return nil
 }
 
 func (c *inboxCommand) ends(news *office.News) bool {

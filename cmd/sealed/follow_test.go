@@ -51,3 +51,12 @@ func TestSinceDropsNoLateNewsOfAnEarlierTrade(t *testing.T) {
 		t.Errorf("the period has %+v", items)
 	}
 }
+
+func TestAPeriodWithUnreadTradesIsNotWhole(t *testing.T) {
+	var c inboxCommand
+	c.Until = time.Unix(30, 0)
+	lost := []office.Loss{{Last: 7, FromMs: 25_000, UntilMs: 26_000}, {Last: 9, FromMs: 30_000, UntilMs: 31_000}}
+	if inside, behind := c.checkWhole(6, lost), c.checkWhole(7, lost); inside == nil || behind != nil {
+		t.Errorf("from before the loss it gives %v, and from behind it %v", inside, behind)
+	}
+}

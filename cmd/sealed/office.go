@@ -116,18 +116,42 @@ func describe(item *office.Item) string {
 	case item.OneSided != nil:
 		text += fmt.Sprintf(" (signed by %s alone)", item.AuthorName)
 	case item.Deal != nil && item.Deal.Adjustment != nil:
-		text += fmt.Sprintf(" (billed for %d Wh by revision %d: %q)", item.Deal.Adjustment.AmountWh, item.Deal.Adjustment.Revision, item.Deal.Reason)
+		text += describeAdjustment(item)
 	case item.Repeats > 0:
 		text += fmt.Sprintf(" (repeats %d)", item.Repeats)
 	case item.EndedBy > 0 && item.Kind == deal.KindVoid:
 		text += fmt.Sprintf(" (%q, ended by %d)", item.Deal.Reason, item.EndedBy)
 	case item.EndedBy > 0:
 		text += fmt.Sprintf(" (ended by %d)", item.EndedBy)
+	case item.Pending && item.Deal != nil:
+		text += fmt.Sprintf(" (%q, not in force until the other party has been sent it)", item.Deal.Reason)
+	case item.Adjusted.Revision > 0:
+		text += fmt.Sprintf(" (billed for %d Wh by revision %d)", item.Adjusted.AmountWh, item.Adjusted.Revision)
 	case item.Deal != nil && item.Deal.Reason != "":
 		text += fmt.Sprintf(" (%q)", item.Deal.Reason)
+	}
+	if item.Amended {
+		text += fmt.Sprintf(" (again, since trade %d has changed the deal)", item.Place())
 	}
 	if item.Returned {
 		text += " (out of order, since the ledger wrote it off; it may be a repeat)"
 	}
 	return text
+}
+
+// describeAdjustment says "billed" only of the one that the office counts.
+func describeAdjustment(item *office.Item) string {
+	own, inForce := item.Deal.Adjustment, item.Adjusted
+	text := fmt.Sprintf("%d Wh by revision %d: %q", own.AmountWh, own.Revision, item.Deal.Reason)
+	switch {
+	case item.EndedBy > 0:
+		return fmt.Sprintf(" (%s, but the deal was ended by %d)", text, item.EndedBy)
+	case item.Pending:
+		return fmt.Sprintf(" (%s, not in force until the other party has been sent it)", text)
+	case inForce.Revision == 0:
+		return fmt.Sprintf(" (%s; the office does not say whether this is in force)", text)
+	case inForce.Overrides(*own):
+		return fmt.Sprintf(" (%s, replaced by %d Wh in revision %d)", text, inForce.AmountWh, inForce.Revision)
+	}
+	return fmt.Sprintf(" (billed for %s)", text)
 }

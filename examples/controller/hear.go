@@ -60,9 +60,11 @@ func hear(profile string, period time.Duration) error {
 // act stands for what a controller does with a trade. That must go by the deal's ID, so that doing it twice does no harm.
 func act(item *office.Item) {
 	switch {
+	case item.Adjusted.Revision > 0 && item.EndedBy == 0 && item.Deal != nil:
+		fmt.Printf("Deal %v stands, and is billed for %d Wh.\n", item.Deal.ID, item.Adjusted.AmountWh)
 	case item.Kind == deal.KindDeal && item.Repeats == 0 && item.EndedBy == 0:
 		fmt.Printf("Deal %v stands: %s sells %s %d Wh.\n", item.Deal.ID, item.Deal.Seller, item.Deal.Buyer, item.Deal.AmountWh)
-	case item.Ending() > 0:
+	case item.Ending() > 0 && item.Deal != nil:
 		fmt.Printf("Deal %v is taken back.\n", item.Deal.ID)
 	}
 }

@@ -1,13 +1,15 @@
 # 1648. A watch does not know what its office lacks
 
-**Status: open.**
+**Status: fixed.**
 
-**Found by.** A model, by reading, while it fixed the same fault in the agent's answer about an offer.
+**Found by.** A model, by reading, while it fixed the same fault in the agent's answer about an offer ([1632](1632-a-lost-acceptance-made-its-offer-lapse.md)).
 
-**How it showed.** An acceptance is written off before the office has read it. `News.Lapsed`, TypeScript's `lapsed` and the `time` of the agent's page then say that its offer has lapsed.
+**How it showed.** An acceptance is written off before the office has read it. `News.Lapsed`, TypeScript's `lapsed` and the `time` of the agent's page then say that its offer has lapsed, and `inbox --follow --until` calls its period whole.
 
-**Cause.** A watch's frames do not say which trades the office lacks.
+**Cause.** A watch's frames did not say which trades the office lacks.
 
-**What was tried.** The call about an offer now says so ([1632](1632-a-lost-acceptance-made-its-offer-lapse.md)). A watch needs a new frame for it, and its caller must give the time at which the offer was made, or no offer would ever lapse again. Neither is built.
+**Fix.** The frame `Losses` does, and `fate.Of` is given them. The agent stops a page's time at a loss during which one of its own offers was open, and `--until` fails with `written_off`.
 
-**Test.** `TestAWatchCallsNoOfferLapsedWhoseAcceptanceIsWrittenOff`, which is expected to fail.
+**Cost.** An offer does not say when it was made. So while an office lacks any trade, `News.Lapsed` is false for every later offer, and its caller needs `News.Fate` with `Made`. An office of 0.4.0 sends no losses, so a watch there is wrong as before until that office is upgraded.
+
+**Test.** `TestAWatchCallsNoOfferLapsedWhoseAcceptanceIsWrittenOff`, `TestAPagesTimeStopsAtALossThatMayHaveAcceptedAnOffer` and `TestAPeriodWithUnreadTradesIsNotWhole`.

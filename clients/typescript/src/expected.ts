@@ -6,7 +6,7 @@ import { ensure } from "./wire.js";
 
 export class Expected {
   readonly #times = new Set<number>();
-  #changed = () => {};
+  #changed = (_now?: boolean) => {};
 
   constructor(private readonly clock: Clock) {}
 
@@ -27,13 +27,18 @@ export class Expected {
     if (passed.length > 0) this.#changed();
   }
 
+  /** Has a ping sent at once. */
+  askNow() {
+    this.#changed(true);
+  }
+
   /** Pings every so often, and when the earliest time has come, until the returned function is called. */
   keepAsking(ping: (timeMs: number) => void): () => void {
     let [timer, lastAt, asked]: [ReturnType<typeof setTimeout> | undefined, number, number] = [undefined, performance.now(), 0];
-    const look = () => {
+    const look = (atOnce = false) => {
       const [earliest, now] = [this.#earliest, this.clock.now()];
       const wish = earliest <= now ? earliest : 0;
-      if ((wish > 0 && wish !== asked) || performance.now() - lastAt >= PING_EVERY_MS) {
+      if (atOnce || (wish > 0 && wish !== asked) || performance.now() - lastAt >= PING_EVERY_MS) {
         [lastAt, asked] = [performance.now(), wish];
         ping(wish);
       }

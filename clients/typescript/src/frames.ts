@@ -4,6 +4,8 @@ import { type Pipe, Units } from "./pipe.js";
 import { type Bytes, bytes, checking, decode, Decoder, ensure, hex, join, SealedError, u64, u8 } from "./wire.js";
 
 export const WATCH_PROTOCOL = "sealed-watch/1";
+/** That protocol with the frames standing and losses. */
+export const STANDING_PROTOCOL = "sealed-watch/2";
 /** How often an idle member pings. */
 export const PING_EVERY_MS = 30_000;
 /** How long a member waits for an answer before it takes the office for dead. */
@@ -37,15 +39,40 @@ const readPong = (d: Decoder) => ({
   advancing: d.u8(1) === 1,
 });
 
-export type Pushed = ReturnType<typeof readRecord>;
+const readStanding = (d: Decoder) => ({ revision: word(d), amountWh: word(d), pending: d.u8(1) === 1, amendedAt: d.u64() });
+
+/** A span of written-off trades that an office has not read. */
+export interface Loss {
+  /** Its last position. */
+  last: number;
+  /** When its first trade was saved. */
+  from: Date;
+  /** When its last trade was saved. */
+  until: Date;
+}
+
+export const MAX_LOSSES = 256;
+const readLosses = (d: Decoder): Loss[] =>
+  Array.from({ length: d.u32(MAX_LOSSES) }, () => ({ last: d.u64(), from: new Date(d.u64()), until: new Date(d.u64()) }));
+
+/** What completes the next record. */
+export type DealStanding = ReturnType<typeof readStanding>;
+export type Pushed = ReturnType<typeof readRecord> & Partial<DealStanding>;
 export type Pong = ReturnType<typeof readPong>;
 export type Frame =
-  Pushed | Pong | { kind: "block" | "batch" | "step" | "committee"; data: Bytes } | { kind: "refusal"; error: SealedError };
+  | Pushed
+  | Pong
+  | { kind: "standing"; standing: DealStanding }
+  | { kind: "losses"; losses: Loss[] }
+  | { kind: "block" | "batch" | "step" | "committee"; data: Bytes }
+  | { kind: "refusal"; error: SealedError };
 
 function readFrame(d: Decoder): Frame {
   const [kind] = [d.u8(), d.u32()];
   if (kind === 3) return readPong(d);
   if (kind === 4 || kind === 10) return readRecord(d, kind === 10);
+  if (kind === 11) return { kind: "standing", standing: readStanding(d) };
+  if (kind === 12) return { kind: "losses", losses: readLosses(d) };
   if (kind === 9) return { kind: "refusal", error: new SealedError(printable(d), printable(d), word(d)) };
   const part = (["block", "batch", "step", "committee"] as const)[kind - 5];
   ensure(part, "bad_inbox", `an office sends no frame of kind ${kind}`);

@@ -1,6 +1,6 @@
 // How far a watch has come, at whichever offices, and which items it gives. Nothing here makes a call.
 
-import type { Pushed } from "./frames.js";
+import { type Loss, MAX_LOSSES, type Pushed } from "./frames.js";
 import type { Contents } from "./pushed.js";
 import { parseSummary, type Summary } from "./summary.js";
 import { type Bytes, checking, ensure, H4, hex, unhex, utf8 } from "./wire.js";
@@ -16,25 +16,54 @@ export type Item = Contents & {
   repeats: number;
   /** The position that has ended the deal which this trade is about. A void that lacks it has not taken effect yet. */
   endedBy: number;
+  /** The deal's adjustment that bills count, if it has one. */
+  adjusted?: Adjusted;
+  /** The trade is half of a void or an adjustment, which changes nothing until the other party has been sent it too. */
+  pending: boolean;
   /** The trade lies behind the cursor, and was written off for a time. It may be new to the member, or a repeat. */
   returned: boolean;
-  /** The trade is a void that comes again, because the void to the other party has now ended its deal. */
+  /**
+   * The trade comes again, because a void or an adjustment of its deal has taken effect, by a trade to the other party.
+   * It is the member's own half, or the deal's acceptance if the member was off the roster and was sent none.
+   */
   amended: boolean;
+  /** The position of that other trade. */
+  amendedAt: number;
 };
+
+export interface Adjusted {
+  revision: number;
+  amountWh: number;
+}
+
+const overrides = (a?: Adjusted, b?: Adjusted) =>
+  !!a && (!b || a.revision > b.revision || (a.revision === b.revision && a.amountWh < b.amountWh));
 
 export function itemOf({ position, id, timeMs, repeats, returned, amended, ...record }: Pushed, contents: Contents): Item {
   const ends = contents.kind === "cancel" || (contents.kind === "void" && contents.alone);
   const endedBy = record.endedBy || (ends ? position : 0);
   const live = contents.kind === "deal" && !repeats && !endedBy;
-  return { ...contents, position, id, time: new Date(timeMs), live, repeats, endedBy, returned, amended };
+  const { revision = 0, amountWh = 0, pending = false } = record;
+  const standing = { live, repeats, endedBy, pending, ...(revision > 0 && { adjusted: { revision, amountWh } }) };
+  const amendedAt = amended ? record.amendedAt || record.endedBy : 0;
+  return { ...contents, position, id, time: new Date(timeMs), ...standing, returned, amended, amendedAt };
 }
 
-/** Ends each deal that one of the items ends. The office's word on a deal is only as of when it sent that. */
+/** Brings each of the items up to date with the others of its deal. The office's word on a deal is only as of when it sent that. */
 export function linked(items: Item[]): Item[] {
-  const endings = new Map(items.flatMap((item) => ("deal" in item && item.endedBy ? [[item.deal, item.endedBy] as const] : [])));
-  return items.map((item) =>
-    item.kind === "deal" && !item.endedBy && endings.has(item.deal) ? { ...item, live: false, endedBy: endings.get(item.deal)! } : item,
-  );
+  const [endings, adjustments] = [new Map<string, number>(), new Map<string, Adjusted>()];
+  for (const item of items) {
+    if (!("deal" in item)) continue;
+    if (item.endedBy && !endings.has(item.deal)) endings.set(item.deal, item.endedBy);
+    if (overrides(item.adjusted, adjustments.get(item.deal))) adjustments.set(item.deal, item.adjusted!);
+  }
+  return items.map((item) => {
+    if (!("deal" in item) || item.kind === "cancel") return item;
+    const [endedBy, adjusted] = [item.endedBy || (endings.get(item.deal) ?? 0), adjustments.get(item.deal)];
+    const own = item.kind === "adjust" ? item : undefined;
+    const pending = item.pending && !endedBy && (!own || overrides(own, adjusted));
+    return { ...item, live: item.live && !endedBy, endedBy, pending, ...(adjusted && { adjusted }) };
+  });
 }
 
 /** The deals that a watch has given, for as long as another trade could accept them. So an office cannot pass a repeat off as live. */
@@ -68,12 +97,14 @@ export class Progress {
   position: number;
   /** It has had all from before this time, likewise. */
   timeMs = 0;
+  /** But for these, which the offices that it has followed have not read. */
+  losses: Loss[] = [];
   /** The position of the last trade that was given, or else the one that the caller gave. */
   #proven: number;
   /** A short hash of the ledger and the member's name, once that is known. */
   #owner?: string;
-  /** By the position of each returned trade that was given, whether its deal had ended. */
-  readonly #returned = new Map<number, boolean>();
+  /** By the position of each returned trade that was given, where its deal stood. */
+  readonly #returned = new Map<number, Pick<Item, "endedBy" | "adjusted">>();
 
   /** The committee from which the trades after the caller's cursor are proven, if that cursor has one. */
   readonly firstTrusted?: Summary;
@@ -114,22 +145,34 @@ export class Progress {
     [this.position, this.timeMs] = [Math.max(this.position, position), Math.max(this.timeMs, timeMs)];
   }
 
-  /** Reports whether a verified item is to be given, and notes it. A trade returns once, and a void once more if it has become whole. */
-  admit({ kind, position, time, endedBy, returned, amended }: Item): boolean {
+  /** Adds some losses. Beyond a bound it joins the earliest. */
+  lose(losses: Loss[]) {
+    const same = (a: Loss, b: Loss) => a.last === b.last && +a.from === +b.from && +a.until === +b.until;
+    const all = [...this.losses, ...losses.filter((loss) => !this.losses.some((known) => same(known, loss)))];
+    while (all.length > MAX_LOSSES) {
+      const [a, b] = all;
+      const [from, until] = [new Date(Math.min(+a.from, +b.from)), new Date(Math.max(+a.until, +b.until))];
+      all.splice(0, 2, { last: Math.max(a.last, b.last), from, until });
+    }
+    this.losses = all;
+  }
+
+  /** Reports whether a verified item is to be given, and notes it. A trade returns once, and once more for each change of its deal. */
+  admit({ position, time, endedBy, adjusted, returned, amended, amendedAt }: Item): boolean {
     if (amended) {
-      const isNews = kind === "void" && endedBy > this.position;
-      if (isNews) this.reach(endedBy, time.getTime());
+      const isNews = amendedAt > Math.max(this.position, position);
+      if (isNews) this.reach(amendedAt, time.getTime());
       return isNews;
     }
-    const hadEnded = this.#returned.get(position);
+    const before = this.#returned.get(position);
     if (returned) {
-      const ends = kind !== "deal" && endedBy > 0;
-      this.#returned.set(position, hadEnded || ends);
-      return hadEnded === undefined || (ends && !hadEnded);
+      const isNews = !before || (endedBy > 0 && !before.endedBy) || overrides(adjusted, before.adjusted);
+      if (isNews) this.#returned.set(position, { endedBy, adjusted });
+      return isNews;
     }
     ensure(position > this.position, "bad_inbox", `the office sends position ${position} out of order`);
     this.#proven = position;
     this.reach(position, time.getTime());
-    return hadEnded === undefined;
+    return !before;
   }
 }

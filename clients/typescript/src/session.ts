@@ -1,8 +1,10 @@
 // A watch's connection to one office.
 
+import { Currency, FULL_BURST } from "./currency.js";
 import { type Deadline, deadlineOf } from "./deadline.js";
 import type { Expected } from "./expected.js";
-import { type Frame, Frames, PING_EVERY_MS, type Pong, PONG_TIMEOUT_MS, type Pushed, WATCH_PROTOCOL } from "./frames.js";
+import { Frames, PING_EVERY_MS, PONG_TIMEOUT_MS, STANDING_PROTOCOL, WATCH_PROTOCOL } from "./frames.js";
+import type { DealStanding, Frame, Loss, Pong, Pushed } from "./frames.js";
 import type { Headers } from "./headers.js";
 import type { Keys } from "./keys.js";
 import type { Office } from "./offices.js";
@@ -16,8 +18,6 @@ import { secure } from "./tls.js";
 import { OFFICE } from "./verdict.js";
 import { type Bytes, checking, ensure, equal } from "./wire.js";
 
-/** How long an office may have been unsure of holding the whole ledger. */
-const MAX_STALE_MS = 12_000;
 /** The longest that a watch goes by one proof of the office's key. */
 const KEY_LIFE_MS = 3_600_000;
 /** How long verified items may wait for those that have come with them. */
@@ -47,13 +47,16 @@ export interface Burst {
   items: Item[];
   gap: number[];
   pong?: Pong;
+  /** How many they were. Those that outlast their time count as a full burst. */
+  frames?: number;
 }
 
-export const isStale = (pong?: Pong) => !!pong && pong.staleMs > MAX_STALE_MS;
-
 export class Session {
-  /** The ledger's last position when the session began. */
-  through = Infinity;
+  currency = new Currency(Infinity);
+  /** Of the next record. */
+  #standing?: DealStanding;
+  /** The office's, as it last sent them, unless it is of a release that sends none. */
+  #losses?: Loss[];
   /** The office's key, when it is to be proven again, and the number of the roster that the member had then. */
   #proven?: { key: Bytes; dueAt: number; under: number };
   readonly #shared: Shared = {};
@@ -78,7 +81,10 @@ export class Session {
       for (;;) {
         const burst: Burst = { items: [], gap: [] };
         const failure = await this.#fill(burst, frames).catch((err: Error) => err);
-        if (burst.pong || burst.items.length + burst.gap.length > 0) yield burst;
+        const wasCurrent = this.currency.current;
+        const intake = { frames: burst.frames ?? 0, pong: burst.pong, position: this.watch.progress.position, waiting: frames.ready };
+        if (this.currency.take(intake)) expected.askNow();
+        if (burst.pong || burst.items.length + burst.gap.length > 0 || this.currency.current !== wasCurrent) yield burst;
         if (failure) throw failure;
       }
     } finally {
@@ -96,9 +102,11 @@ export class Session {
     const { keys, proofs } = this.member;
     await pipe.opened; // first, so that dead offices cost gateways nothing
     const { key, last } = await this.#locate();
-    this.through = last;
+    this.currency = new Currency(last);
     const timer = setTimeout(pipe.close, PONG_TIMEOUT_MS);
-    const frames = new Frames(await secure(pipe, keys, key, WATCH_PROTOCOL).finally(() => clearTimeout(timer)));
+    const secured = await secure(pipe, keys, key, STANDING_PROTOCOL, WATCH_PROTOCOL).finally(() => clearTimeout(timer));
+    this.#losses = secured.protocol === STANDING_PROTOCOL ? [] : undefined;
+    const frames = new Frames(secured);
     const { progress, reader, readExpired } = this.watch;
     const [{ ledger }, after] = [proofs.verifier, progress.position];
     frames.open({ ledger, after, epoch: reader.chain.open(after), unproved: readExpired, through: last });
@@ -131,7 +139,8 @@ export class Session {
     const until = performance.now() + BURST_MS;
     await this.#checkKey();
     await this.#take(first, burst);
-    while (frames.ready && performance.now() < until) await this.#take(await frames.next(), burst);
+    for (burst.frames = 1; frames.ready && performance.now() < until; burst.frames++) await this.#take(await frames.next(), burst);
+    if (frames.ready) burst.frames = FULL_BURST;
   }
 
   async #take(frame: Frame, burst: Burst) {
@@ -139,12 +148,22 @@ export class Session {
     switch (frame.kind) {
       case "refusal":
         throw frame.error;
-      case "record":
-        return this.#takeRecord(frame, burst);
+      case "standing":
+        this.#standing = frame.standing;
+        return;
+      case "losses":
+        this.#losses = frame.losses;
+        return this.watch.progress.lose(frame.losses);
+      case "record": {
+        const record = { ...frame, ...this.#standing };
+        this.#standing = undefined;
+        return this.#takeRecord(record, burst);
+      }
       case "pong":
         // One false time from the future would lapse all later offers.
         this.watch.progress.reach(frame.position, Math.min(frame.timeMs, proofs.clock.now()));
         if (frame.roster.number > (rosters.roster?.number ?? 0)) rosters.check();
+        if (frame.timeMs && this.#losses) this.watch.progress.losses = this.#losses; // the office has sent what it has of the others
         burst.pong = frame;
         return;
       case "step":
@@ -159,8 +178,8 @@ export class Session {
   async #takeRecord(record: Pushed, burst: Burst) {
     const { progress, accepted, reader, readExpired } = this.watch;
     const proved = record.proof.length > 0;
-    if (record.returned || record.amended) {
-      const visit = `${record.position} ${record.amended} ${record.endedBy > 0}`;
+    if (record.returned || (record.amended && !proved)) {
+      const visit = `${record.position} ${record.amended} ${record.endedBy > 0} ${record.revision} ${record.amountWh}`;
       if (this.#revisited.has(visit)) return;
       this.#revisited.add(visit);
       if (!proved && !readExpired) return void burst.gap.push(record.position);

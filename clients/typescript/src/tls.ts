@@ -129,11 +129,13 @@ function readServerHello(d: Decoder): Bytes {
   return share.subarray(4);
 }
 
+const protocolList = (names: string[]) => vector(2, ...names.map((name) => vector(1, utf8(name))));
+
 /** The protocol of an office's calls, which it serves without naming it. */
 export const HTTP = "http/1.1";
 
 /** Returns a pipe to the holder of a key, which has learned the member's. The member shows its key only once the other has proven its own. */
-export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolName: string): Promise<Pipe> {
+export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, ...offered: string[]): Promise<Pipe & { protocol?: string }> {
   const bounded = (length: number, most: number) => (holds(length <= most, "a record or a message is too long"), length);
   const records = new Units(pipe.read, RECORD_HEADER, (header) => bounded(numberOf(header.subarray(3)), MAX_RECORD));
   const transcript = sha256.create();
@@ -149,7 +151,7 @@ export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolNa
     return message.subarray(4);
   };
 
-  const [ephemeral, protocol] = [x25519.keygen(), vector(2, vector(1, utf8(protocolName)))];
+  const [ephemeral, protocol] = [x25519.keygen(), protocolList(offered)];
   pipe.write(record(Content.Handshake, say(Message.ClientHello, clientHello(ephemeral.publicKey, protocol))));
   const hello = await records.next();
   holds(hello[0] === Content.Handshake, "the other end refuses the handshake");
@@ -172,8 +174,8 @@ export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolNa
   holds(equal(scheme, ED25519) && signature.length === 64 && verify(serverKey, signed, signature), "the other end lacks the office's key");
   const due = finished(theirs, soFar());
   holds(equal(await expect(Message.Finished), due), "the handshake has been altered");
-  const served = protocolName === HTTP || equal(agreed(Extension.Protocols), protocol);
-  ensure(served, "unavailable", "the office is of a release that serves no watch; have it upgraded");
+  const chosen = offered.find((name) => name === HTTP || equal(agreed(Extension.Protocols), protocolList([name])));
+  ensure(chosen, "unavailable", "the office is of a release that serves no watch; have it upgraded");
 
   const master = nextStage(handshake, ZEROS);
   const [out, incoming] = ["c ap traffic", "s ap traffic"].map((label) => new Protection(derive(master, label, soFar())));
@@ -182,6 +184,7 @@ export async function secure(pipe: Pipe, own: Keys, serverKey: Bytes, protocolNa
   pipe.write(new Protection(ours).seal(Content.Handshake, join(certificate, proof, say(Message.Finished, finished(ours, soFar())))));
   return {
     ...pipe,
+    protocol: chosen,
     read: async () => incoming.open(await records.next(), Content.Data),
     write: (data) => pipe.write(out.seal(Content.Data, data)),
   };

@@ -1,13 +1,14 @@
 // A member's inbox, kept open at one office after another (docs/spec/office.md#watches).
 
+import { isStale } from "./currency.js";
 import { deadlineOf } from "./deadline.js";
 import { Expected } from "./expected.js";
-import { fateOf } from "./fate.js";
-import { PONG_TIMEOUT_MS } from "./frames.js";
+import { type Fate, fateOf } from "./fate.js";
+import { type Loss, PONG_TIMEOUT_MS } from "./frames.js";
 import type { Offer } from "./offer.js";
 import { type Office, type Parting, Rotation, spreadOf } from "./offices.js";
 import { Accepted, type Item, linked, Progress } from "./progress.js";
-import { type Burst, type Following, isStale, Session, type Watcher } from "./session.js";
+import { type Burst, type Following, Session, type Watcher } from "./session.js";
 import { ensure, hex, SealedError } from "./wire.js";
 
 export interface WatchOptions {
@@ -32,17 +33,24 @@ export interface News {
   gap: number[];
   /** Where to go on from. Store it after acting on the items, which may then come again after a crash, so act by their IDs. */
   cursor: string;
-  /** Every trade of the member's from before then has been given. It is the office's word. */
+  /** Every trade of the member's from before then has been given, but for the losses. It is the office's word. */
   time: Date;
-  /** Whether the watch has caught up with where the ledger ended when it last connected. */
+  /** The trades that were written off before the office had read them. Any of them may be the member's. */
+  losses: Loss[];
+  /** Whether the watch has caught up with where the ledger ended when it last connected, the office is not behind, and nothing waits. */
   current: boolean;
   /** Why the member may be missing trades now. The watch goes on, and tries the other offices. */
   outage?: SealedError;
   /** The address of the office that gave the news, or has failed. */
   office: string;
   /** Reports whether an offer can no longer be accepted, and any acceptance of it has been given by now. See Watch.expect. */
-  lapsed(offer: Pick<Offer, "deadline"> & Partial<Pick<Offer, "ledger">>): boolean;
+  lapsed(offer: Offered): boolean;
+  /** Gives open, lapsed or unknown for an offer that no item has accepted. It is unknown if one of the losses may have accepted it. */
+  fate(offer: Offered): Fate;
 }
+
+/** An offer, with a time of the ledger's before which it did not exist, so that the losses from before then do not count. */
+export type Offered = Pick<Offer, "deadline"> & Partial<Pick<Offer, "ledger">> & { made?: Date };
 
 const behind = () => new SealedError("unavailable", "the office is behind the ledger");
 
@@ -114,9 +122,9 @@ export class Watch implements AsyncIterable<News> {
         else if (pong && stale?.advancing !== pong.advancing) {
           stale = { advancing: pong.advancing, leaveAt: performance.now() + rotation.patienceMs(pong.advancing, this.#spreadMs) };
         }
-        const current = progress.position >= session.through && !stale;
+        const { current, through } = session.currency;
         advanced ||= burst.items.length > 0;
-        served ||= current && !!pong;
+        served ||= !stale && !!pong && progress.position >= through;
         expected.pass(progress.timeMs);
         yield this.#news(office, burst, current, stale && behind());
         if (pong && stale && performance.now() >= stale.leaveAt && (await this.#ledgerHasQuorum())) break;
@@ -136,11 +144,14 @@ export class Watch implements AsyncIterable<News> {
 
   #news({ address }: Office, { items, gap }: Burst, current: boolean, outage?: SealedError): News {
     const { progress, reader } = this.#following;
-    const [cursor, { timeMs }] = [progress.cursor(reader.chain.trusted), progress];
+    const [cursor, { timeMs, losses }] = [progress.cursor(reader.chain.trusted), progress];
     const own = hex(this.member.proofs.verifier.ledger);
-    const lapsed: News["lapsed"] = ({ deadline, ledger = own }) =>
-      fateOf({ deadlineMs: deadline.getTime(), readUntilMs: timeMs, ofThisLedger: ledger === own }) === "lapsed";
-    return { items: linked(items), gap, cursor, time: new Date(timeMs), current, outage, office: address, lapsed };
+    const fate: News["fate"] = ({ deadline, ledger = own, made }) => {
+      const firstLossMs = Math.min(...losses.filter(({ until }) => !(made && until < made)).map(({ from }) => from.getTime() || 0));
+      return fateOf({ deadlineMs: deadline.getTime(), readUntilMs: timeMs, ofThisLedger: ledger === own, firstLossMs });
+    };
+    const lapsed: News["lapsed"] = (offer) => fate(offer) === "lapsed";
+    return { items: linked(items), gap, cursor, time: new Date(timeMs), losses, current, outage, office: address, lapsed, fate };
   }
 }
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Currency, FULL_BURST, type Intake } from "../src/currency.js";
 import { Frames } from "../src/frames.js";
 import { Rotation } from "../src/offices.js";
 import { webSocket } from "../src/pipe.js";
@@ -75,4 +76,28 @@ test("offices that all fail are dialled less and less often", (t) => {
   const parting = { error: new SealedError("unavailable", "down"), served: false, advanced: false };
   const waits = Array.from({ length: 12 }, () => rotation.leave(parting, 1000));
   assert.deepEqual(waits, [0, 2000, 0, 4000, 0, 8000, 0, 16_000, 0, 30_000, 0, 30_000]);
+});
+
+test("half an adjustment is pending until a later item has it in force", () => {
+  const adjusted = { revision: 1, amountWh: 50 };
+  const half = (deal: string) => ({ kind: "adjust", deal, endedBy: 0, pending: true, ...adjusted });
+  const [a, b] = linked([half("a"), half("b"), { ...half("a"), pending: false, adjusted }] as unknown as Item[]);
+  assert.deepEqual([a.pending, a.adjusted, b.pending, b.adjusted], [false, adjusted, true, undefined]);
+});
+
+test("a watch is not current while frames wait, nor after an overrun until a pong has a time", () => {
+  const currency = new Currency(5);
+  const steps: [Partial<Intake>, ping: boolean, current: boolean][] = [
+    [{}, false, true],
+    [{ waiting: true }, false, false],
+    [{ frames: FULL_BURST, waiting: true }, false, false],
+    [{}, true, false],
+    [{ pong: { staleMs: 0, timeMs: 0 } }, false, false],
+    [{ pong: { staleMs: 0, timeMs: 1 } }, false, true],
+    [{ pong: { staleMs: 13_000, timeMs: 1 } }, false, false],
+    [{}, false, false],
+  ];
+  for (const [intake, ...want] of steps) {
+    assert.deepEqual([currency.take({ frames: 1, position: 5, waiting: false, ...intake }), currency.current], want);
+  }
 });

@@ -9,7 +9,7 @@ import (
 )
 
 // A Message is what one frame of a watch holds. A member sends a *Watch and then *Ping.
-// An office sends *Pong, *Record, *Amended, *Block, *Batch, *Step, *Committee and *Refusal.
+// An office sends *Pong, *Record, *Amended, *Standing, *Losses, *Block, *Batch, *Step, *Committee and *Refusal.
 type Message interface {
 	wire.Value
 	kind() kind
@@ -29,6 +29,8 @@ const (
 	kindCommittee
 	kindRefusal
 	kindAmended
+	kindStanding
+	kindLosses
 )
 
 func (*Watch) kind() kind     { return kindWatch }
@@ -40,6 +42,8 @@ func (*Batch) kind() kind     { return kindBatch }
 func (*Step) kind() kind      { return kindStep }
 func (*Committee) kind() kind { return kindCommittee }
 func (*Amended) kind() kind   { return kindAmended }
+func (*Standing) kind() kind  { return kindStanding }
+func (*Losses) kind() kind    { return kindLosses }
 func (*Refusal) kind() kind   { return kindRefusal }
 
 const (
@@ -87,6 +91,10 @@ func ReadFromOffice(r io.Reader) (Message, error) {
 			return new(Committee)
 		case kindAmended:
 			return new(Amended)
+		case kindStanding:
+			return new(Standing)
+		case kindLosses:
+			return new(Losses)
 		case kindRefusal:
 			return new(Refusal)
 		}

@@ -79,7 +79,7 @@ type Record struct {
 	ID       share.ID
 	TimeMs   uint64
 	Repeats  uint64 // the position that accepted this deal first, if that is another
-	EndedBy  uint64 // the position that had ended the deal that this trade accepts or voids, when the office made the record
+	EndedBy  uint64 // the position that had ended the deal that this trade accepts, voids or adjusts, when the office made the record
 
 	// Returned marks a trade that was written off when the stream passed it, and has been recovered. It is the only
 	// kind that comes out of order, it does not move the cursor, and it may be sent again on a later watch.
@@ -90,8 +90,8 @@ type Record struct {
 	Proof []byte
 }
 
-// An Amended is a void that was sent to the member, again, now that the void to the other party has ended its deal. That other
-// trade is not the member's, so nothing else would tell it. It comes in the place of position EndedBy, and its Proof may have expired.
+// An Amended is a trade of the member's, again, now that a trade which is not the member's has ended or adjusted its deal. It comes
+// in that trade's place, and its Proof may have expired. Without StandingProtocol it is always a void, and that place is EndedBy.
 type Amended struct{ Record }
 
 // A Block is the part of a proof that all trades of one block share. It holds until the next Block.

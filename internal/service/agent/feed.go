@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/office"
 )
 
@@ -23,6 +22,7 @@ type feed struct {
 	bytes  int
 	latest office.News // without its items
 
+	heldAt       time.Time            // past which no page's time goes, unless it is zero: see doubtfulLosses
 	acknowledged uint64               // the highest position that a caller has asked to go on from
 	returned     map[uint64]*recovery // by the position of a returned trade
 }
@@ -56,14 +56,12 @@ func (f *feed) take(news *office.News) {
 		if item.Returned {
 			f.noteReturn(item.Position)
 		}
-		if item.Ending() > 0 {
-			f.end(item)
+		if item.Ending() > 0 || item.EndedBy > 0 || item.Adjusted.Revision > 0 {
+			f.update(item)
 		}
 		i := f.indexAfter(item.Place())
 		if held := i > 0 && f.items[i-1].Place() == item.Place(); item.Place() > f.base && !held {
 			f.items, f.bytes = slices.Insert(f.items, i, item), f.bytes+len(item.Data)
-		} else if held && item.Returned && item.Ending() > 0 { // a void whose other half has returned
-			f.items[i-1] = item
 		}
 	}
 	for _, position := range news.Gap.Returned {
@@ -86,14 +84,10 @@ func (f *feed) noteReturn(position uint64) {
 	f.returned[position] = &recovery{woken: make(map[uint64]bool)}
 }
 
-// end marks the deal that a trade ends, which was live when the office sent it.
-func (f *feed) end(ending *office.Item) {
+// update gives the held items of a deal the standing that a later one has.
+func (f *feed) update(later *office.Item) {
 	for i, item := range f.items {
-		if item.Kind == deal.KindDeal && item.Deal.ID == ending.Deal.ID && item.EndedBy == 0 {
-			ended := *item
-			ended.EndedBy = ending.Ending()
-			f.items[i] = &ended
-		}
+		f.items[i] = item.After(later)
 	}
 }
 
@@ -122,6 +116,9 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 	if !p.More {
 		p.Cursor, p.Time = f.latest.Cursor.Position, f.latest.Time
 		p.More = !f.latest.Current
+	}
+	if !f.heldAt.IsZero() && p.Time.After(f.heldAt) {
+		p.Time, p.TimeHeld = f.heldAt, true
 	}
 	news = len(p.Items) > 0 || !lapse.IsZero() && !p.Time.Before(lapse)
 	for position, r := range f.returned {

@@ -46,7 +46,9 @@ type InboxPage struct {
 	Items  []*office.Item `json:"items" nullable:"false"`
 	Cursor uint64         `json:"cursor" doc:"Give it as after, to go on."`
 	More   bool           `json:"more" doc:"The page was full, or the agent is still catching up, so more trades may follow. Large trades make short pages."`
-	Time   time.Time      `json:"time,omitzero" doc:"With wait: every trade saved before this time lies at or before the cursor. An offer that expires no later, and is not among those, has lapsed."`
+	Time   time.Time      `json:"time,omitzero" doc:"With wait: every trade saved before this time lies at or before the cursor. An offer that this agent has signed, that expires no later, and that is not among those, has lapsed."`
+
+	TimeHeld bool `json:"time_held,omitzero" doc:"The time has stopped at trades that were written off, and that may have accepted an offer of this agent's. Ask for each offer's state by its deal."`
 
 	Returned []uint64 `json:"returned,omitempty" doc:"Positions before the cursor whose trades were written off, and have been recovered. Ask again from before them."`
 

@@ -24,6 +24,8 @@ var errStopping = client.ErrUnavailable.Errorf("the agent is stopping")
 
 // watches serves the callers that wait for their inbox.
 type watches struct {
+	losses doubtfulLosses
+
 	ctx     context.Context // of the agent's Serve
 	running sync.WaitGroup
 
@@ -62,7 +64,7 @@ func (a *Agent) awaitInbox(ctx context.Context, in *inboxInput) (InboxPage, erro
 	began := time.Now()
 	over, givenUp := began.Add(wait), began.Add(max(wait, callTimeout/2))
 	for {
-		look, now := a.watches.look(w, in), time.Now()
+		look, now := a.watches.look(w, in, &a.answers), time.Now()
 		waited := !now.Before(over)
 		switch {
 		case look.news, waited && look.current:
@@ -108,7 +110,7 @@ type look struct {
 	changed       <-chan struct{}
 }
 
-func (s *watches) look(w *watch, in *inboxInput) look {
+func (s *watches) look(w *watch, in *inboxInput, offers *answers) look {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !w.feed.covers(in.After) {
@@ -116,6 +118,7 @@ func (s *watches) look(w *watch, in *inboxInput) look {
 	}
 	latest := &w.feed.latest
 	l := look{current: latest.Current && w.err == nil, outage: latest.Outage, ended: w.err, changed: w.changed.Next()}
+	w.feed.heldAt = s.losses.firstFrom(latest.Losses, offers)
 	l.page, l.news = w.feed.page(in.After, in.Limit, in.Lapse)
 	if in.After >= latest.Cursor.Position && latest.Cursor.Epoch() > 0 {
 		s.passed = latest.Cursor

@@ -78,23 +78,12 @@ func (v *view) endingOf(member string, id deal.ID, through uint64) (*officeapi.D
 
 // losses returns when the trades were saved that the books lack. It is never nil.
 func (v *view) losses(through uint64) ([]fate.Loss, error) {
-	_, lacked, err := v.leftOut()
-	if err != nil {
-		return nil, err
+	lacked, err := v.lacked(through)
+	losses := make([]fate.Loss, len(lacked))
+	for i, l := range lacked {
+		losses[i] = l.Times()
 	}
-	spans := lacked.UpTo(through)
-	if extra := len(spans) - officeapi.MaxLosses; extra > 0 {
-		spans = append(officeapi.Set{{First: spans[0].First, Last: spans[extra].Last}}, spans[extra+1:]...)
-	}
-	losses := make([]fate.Loss, len(spans))
-	for i, span := range spans {
-		ends, err := v.tradesAt(int64(span.First), int64(span.Last))
-		if err != nil {
-			return nil, err
-		}
-		losses[i] = fate.Loss{From: time.UnixMilli(ends[0].timeMs).UTC(), Until: time.UnixMilli(ends[1].timeMs).UTC()}
-	}
-	return losses, nil
+	return losses, err
 }
 
 // Acceptances returns the first trade, up to a position, that accepted each of some deals. It leaves out those of which the member is no party.

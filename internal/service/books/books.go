@@ -113,6 +113,7 @@ type Books struct {
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
 	endings      knownEndings
+	amendments   knownAmendments
 	expiries     knownExpiries
 	members      recentMembers
 	doubts       openDoubts
@@ -134,6 +135,7 @@ func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, err
 	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1)}
 	b.totalsGone = make(chan struct{}, 1)
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
+	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
 	if err := b.connect(database); err != nil {

@@ -395,8 +395,9 @@ func TestAnInboxHasExactlyTheMembersTrades(t *testing.T) {
 			for i, v := range o.verdicts {
 				e := office.Entry{Position: trades[i].Position, ID: trades[i].ID, Time: trades[i].Time}
 				if v.Kind == deal.KindDeal {
-					e.Repeats, e.EndedBy = o.accepted[v.Deal]%e.Position, o.ended[v.Deal]
+					e.Repeats = o.accepted[v.Deal] % e.Position
 				}
+				e.EndedBy, e.Adjusted, e.Pending = o.standing(i)
 				if (v.Author == "bob" || v.To == "bob") && e.Position > q.After && !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until)) {
 					want = append(want, e)
 				}

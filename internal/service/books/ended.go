@@ -2,9 +2,9 @@ package books
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/recent"
 )
 
@@ -50,19 +50,18 @@ func (k *knownEndings) charge(d delivery, e *endingsOf, count int) {
 }
 
 // links returns, for each trade that accepts a deal, the position that accepted it first if that is another. For each that
-// accepts or voids one, it returns the position up to through that ended it. The view must have reached through.
+// accepts, voids or adjusts one, it returns the position up to through that ended it. The view must have reached through.
 func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, endedBy []int64, _ error) {
 	sales, err := v.salesOf(trades)
 	if err != nil {
 		return nil, nil, err
 	}
-	voided, err := v.voidedBy(trades)
+	voided, err := v.changedBy(trades)
 	if err != nil {
 		return nil, nil, err
 	}
 	maps.Copy(sales, voided)
-	var returns, part int64
-	err = v.query(`SELECT sum FROM sums WHERE list = $1`, []any{returnsList.name}, []any{&part}, func() { returns = plus(returns, part) })
+	returns, err := v.returnsSum()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -82,21 +81,31 @@ func (k *knownEndings) links(v *view, trades []trade, through int64) (repeats, e
 	return repeats, endedBy, nil
 }
 
-// voidedBy returns, by the position of each void among some trades, as much of a sale as it takes to find its deal's ending.
-func (v *view) voidedBy(trades []trade) (map[int64]sale, error) {
-	var positions []int64
-	for _, t := range trades {
-		if t.kind == string(deal.KindVoid) && !v.trusting { // unchecked voids have no delivery
-			positions = append(positions, t.position)
+// returnsSum returns a number that changes whenever a trade is posted into the past.
+func (v *view) returnsSum() (returns int64, _ error) {
+	var part int64
+	err := v.query(`SELECT sum FROM sums WHERE list = $1`, []any{returnsList.name}, []any{&part}, func() { returns = plus(returns, part) })
+	return returns, err
+}
+
+// changedBy returns, by the position of each void or adjustment among some trades, as much of a sale as it takes to find its deal's ending.
+func (v *view) changedBy(trades []trade) (map[int64]sale, error) {
+	positions := halvesAmong(trades)
+	sales := make(map[int64]sale, len(positions))
+	if v.trusting { // unchecked changes have no delivery, and their endings are found without it
+		for _, t := range trades {
+			if slices.Contains(positions, t.position) {
+				sales[t.position] = sale{position: t.position, deal: t.deal}
+			}
 		}
+		return sales, nil
 	}
-	voids, err := rowsAt(v, void{}, positions)
-	if err == nil && len(voids) != len(positions) {
-		return nil, v.damaged("voids lacks the row of a trade")
+	changes, err := rowsAt(v, change{}, positions)
+	if err == nil && len(changes) != len(positions) {
+		return nil, v.damaged("changes lacks the row of a trade")
 	}
-	sales := make(map[int64]sale, len(voids))
-	for position, sent := range voids {
-		sales[position] = sale{position: position, deal: sent.deal, delivery: sent.delivery}
+	for position, c := range changes {
+		sales[position] = sale{position: position, deal: c.deal, delivery: c.delivery}
 	}
 	return sales, err
 }

@@ -20,8 +20,8 @@ const (
 	maxNews = 8192
 )
 
-// entries returns those of the trades that name a member, as of a position.
-func (b *Books) entries(v *view, trades []trade, through uint64) ([]*watchers.Entry, error) {
+// entries returns those of the trades that name a member, as of a position. latest says that they are those of a news.
+func (b *Books) entries(v *view, trades []trade, through uint64, latest bool) ([]*watchers.Entry, error) {
 	trades = slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return !t.named() })
 	if len(trades) == 0 {
 		return nil, nil
@@ -30,11 +30,21 @@ func (b *Books) entries(v *view, trades []trade, through uint64) ([]*watchers.En
 	if err != nil {
 		return nil, err
 	}
+	halves, err := v.halvesFor(trades, repeats, latest)
+	if err != nil {
+		return nil, err
+	}
 	entries := make([]*watchers.Entry, len(trades))
 	for i, t := range trades {
 		entries[i] = &watchers.Entry{
 			Position: uint64(t.position), TimeMs: uint64(t.timeMs), ID: client.ID(t.id), Repeats: uint64(repeats[i]), EndedBy: uint64(endedBy[i]),
 			Void: t.kind == string(deal.KindVoid), Author: string(t.author), Counterparty: string(t.counterparty),
+		}
+		if t.deal == nil || t.kind == string(deal.KindCancel) {
+			continue
+		}
+		if err := v.attach(entries[i], &t, halves[string(t.deal)], int64(through)); err != nil {
+			return nil, err
 		}
 	}
 	return entries, nil
@@ -47,17 +57,21 @@ func (b *Books) entriesAt(v *view, positions []int64, through uint64) ([]*watche
 	if err != nil {
 		return nil, err
 	}
-	return b.entries(v, trades, through)
+	return b.entries(v, trades, through, false)
 }
 
 // news returns the entries of all members for the consecutive trades after a position.
 func (b *Books) news(v *view, trades []trade, after uint64) ([]*watchers.Entry, error) {
 	through := after + uint64(len(trades))
-	entries, err := b.entries(v, trades, through)
+	entries, err := b.entries(v, trades, through, true)
 	if err != nil {
 		return nil, err
 	}
-	return b.amend(v, entries, entries, "", through)
+	due, err := v.amendmentsAt(halvesAmong(trades))
+	if err != nil {
+		return nil, err
+	}
+	return b.amend(v, entries, due, through)
 }
 
 // tradesBetween returns all trades after one position and up to another, which the books have reached.
@@ -98,9 +112,9 @@ func (b *Books) page(ctx context.Context, span watchers.Span) (page watchers.Pag
 		if page.Entries, err = b.entriesAt(v, positions, span.Through); err != nil {
 			return err
 		}
-		voids, err := b.voidsBetween(v, span.After, page.Through)
+		due, err := b.amendments.between(v, span.Member, span.After, page.Through)
 		if err == nil {
-			page.Entries, err = b.amend(v, page.Entries, voids, span.Member, span.Through)
+			page.Entries, err = b.amend(v, page.Entries, map[string][]amendment{span.Member: due}, span.Through)
 		}
 		return err
 	})
@@ -123,7 +137,7 @@ func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, wri
 		if err != nil {
 			return err
 		}
-		fellows, err := v.fellowVoids(doubtfulVoids, span.Member, span.After)
+		fellows, err := v.fellows(doubtfulVoids, span.Member, span.After)
 		if err != nil {
 			return err
 		}

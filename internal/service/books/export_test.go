@@ -113,6 +113,7 @@ func (b *Books) Exec(statements string) error {
 // ForgetFault also forgets the endings that were proven before it.
 func (b *Books) ForgetFault() {
 	b.fault.Store(nil)
+	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 }
 

@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/energy"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/wake"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/push"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
@@ -51,6 +53,7 @@ type feed struct {
 type feedState struct {
 	watchers.Horizon
 	comeback    int64     // the number of the last that was in the news
+	lossesKnown bool      // or they are to be read again
 	confirmedAt time.Time // when the books last held the whole ledger, by a tip that was asked for then
 }
 
@@ -91,7 +94,7 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 	b, next, news := f.books, *state, new(watchers.News)
 	next.Through = through
 	returned := b.returns.posted.Load() // it counts every comeback from before the commit of that position
-	if through > state.Through || returned > state.comeback {
+	if through > state.Through || returned > state.comeback || !state.lossesKnown {
 		err := b.readOn(ctx, b.readers, maxSilence, func(v *view) error { // not in line behind the calls
 			trades, err := v.tradesBetween(state.Through, through)
 			if err != nil {
@@ -99,6 +102,12 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 			}
 			if len(trades) > 0 {
 				next.TimeMs = max(next.TimeMs, uint64(trades[len(trades)-1].timeMs))
+			}
+			writesOff := slices.ContainsFunc(trades, func(t trade) bool { return t.kind == string(energy.KindWrittenOff) })
+			if writesOff || returned > state.comeback || !state.lossesKnown {
+				if err := f.readLosses(v, &next, returned); err != nil {
+					return err
+				}
 			}
 			if news.Entries, err = b.news(v, trades, state.Through); err != nil || returned == state.comeback {
 				return err
@@ -126,6 +135,24 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 	return news, nil
 }
 
+// readLosses renews a state's. If the view may have a comeback that is not in the news yet, the earlier losses stay until the next news.
+func (f *feed) readLosses(v *view, state *feedState, announced int64) error {
+	losses, err := v.lacked(state.Through)
+	if err != nil {
+		return err
+	}
+	comebacks, err := v.comebacks()
+	if err != nil {
+		return err
+	}
+	state.lossesKnown = len(comebacks) == 0 || comebacks[0].number <= announced
+	if !state.lossesKnown {
+		losses = officeapi.JoinLosses(state.Losses, losses)
+	}
+	state.Losses = losses
+	return nil
+}
+
 // noteRoster is told that of some trades before they are committed. A trade that returns has an old one.
 func (f *feed) noteRoster(r *client.Roster, ref client.RosterRef) {
 	f.mu.Lock()
@@ -147,7 +174,7 @@ func (f *feed) returnedSince(v *view, after, last int64, through uint64) ([]*wat
 			positions = append(positions, c.position)
 		}
 	}
-	fellows, err := v.fellowVoids(positions, "", through)
+	fellows, err := v.fellows(positions, "", through)
 	if err != nil {
 		return nil, err
 	}

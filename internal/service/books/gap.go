@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
@@ -46,7 +45,7 @@ func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past
 	return gap, err
 }
 
-// gap returns the positions of all those trades, in order. Among them is the member's own half of any void whose other half is such a trade.
+// gap returns the positions of all those trades, in order. Among them is the member's own half of any void or adjustment whose other half is such a trade.
 func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
 	returned, err := v.returnedBehind(int64(cursor))
 	if err != nil {
@@ -56,13 +55,11 @@ func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	var positions, voids []int64
+	var positions []int64
+	voids := halvesAmong(trades)
 	for _, t := range trades {
 		if t.author == optional(member) || t.counterparty == optional(member) {
 			positions = append(positions, t.position)
-		}
-		if t.kind == string(deal.KindVoid) {
-			voids = append(voids, t.position)
 		}
 	}
 	if cursor < past.End {
@@ -77,7 +74,7 @@ func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
 		positions, voids = append(positions, doubtful...), append(voids, doubtfulVoids...)
 	}
 	slices.Sort(voids)
-	fellows, err := v.fellowVoids(slices.Compact(voids), member, cursor)
+	fellows, err := v.fellows(slices.Compact(voids), member, cursor)
 	positions = append(positions, fellows...)
 	slices.Sort(positions)
 	return slices.Compact(positions), err

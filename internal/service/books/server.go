@@ -123,7 +123,7 @@ func newServer(ctx context.Context, m *client.Member, b *Books, log *slog.Logger
 	}
 }
 
-func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Request[office.Query], each func(*office.Entry) error) (*office.Gap, error) {
+func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Request[office.Query], each func(*office.Entry) error) (*office.InboxEnd, error) {
 	page, err := s.books.Inbox(ctx, caller.Name, r.Query, r.Through)
 	for i := 0; err == nil && i < len(page); i++ {
 		err = each(&page[i])
@@ -135,7 +135,12 @@ func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Req
 	if err != nil {
 		return nil, err
 	}
-	return s.books.Gap(ctx, caller.Name, min(r.Query.After, r.Through), past)
+	gap, err := s.books.Gap(ctx, caller.Name, min(r.Query.After, r.Through), past)
+	if err != nil {
+		return nil, err
+	}
+	amended, err := s.books.Amended(ctx, caller.Name, r.Query, page, r.Through)
+	return &office.InboxEnd{Gap: *gap, Amended: amended}, err
 }
 
 // billing returns the method that answers for a period, to a caller who may see it.

@@ -3,6 +3,7 @@ package watchers
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,9 @@ type encoder struct {
 	server   *Server
 	write    func(frames []byte) error
 	unproved bool // see officeapi.Watch
+
+	standings bool             // the member speaks officeapi.StandingProtocol
+	losses    []officeapi.Loss // that it was last told of
 
 	trusted   uint64 // the latest epoch that the member has been led to, or zero
 	committee uint64 // the epoch of the last Committee, or zero
@@ -125,14 +129,34 @@ func (b *burst) handover(epoch uint64) push.Handover {
 
 func (b *burst) records(entries []*Entry, returned bool) {
 	for i := 0; b.err == nil && i < len(entries); i++ {
-		if e := entries[i]; e.Amends != nil {
-			b.add(&officeapi.Amended{Record: b.record(e.Amends, true)})
-		} else {
+		switch e := entries[i]; {
+		case e.Amends == nil:
 			r := b.record(e, b.unproved || returned)
 			r.Returned = r.Returned || returned
+			b.addStanding(e, 0)
 			b.add(&r)
+		case b.standings || e.Amends.Void:
+			r := b.record(e.Amends, true)
+			b.addStanding(e.Amends, e.Position)
+			b.add(&officeapi.Amended{Record: r})
 		}
 		b.flushIfFull()
+	}
+}
+
+// addStanding adds what an entry's record has no field for, unless there is nothing, as for most deals.
+func (b *burst) addStanding(e *Entry, amendedAt uint64) {
+	s := officeapi.Standing{Revision: e.Revision, AmountWh: e.AmountWh, Pending: e.Pending, AmendedAt: amendedAt}
+	if b.standings && s != (officeapi.Standing{}) {
+		b.add(new(s))
+	}
+}
+
+// addLosses adds those of the view, if the member was last told of others.
+func (b *burst) addLosses() {
+	if b.standings && !slices.Equal(b.losses, b.view.Losses) {
+		b.losses = b.view.Losses
+		b.add(&officeapi.Losses{Spans: b.losses})
 	}
 }
 

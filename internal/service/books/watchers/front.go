@@ -63,7 +63,7 @@ func (f *front) sort(ctx context.Context, c *rewound, tracked net.Conn) {
 	c.SetReadDeadline(time.Time{})
 	c.unread = hello
 	stop()
-	if slices.Contains(protocols, officeapi.WatchProtocol) || asksForWebSocket(hello) {
+	if slices.Contains(protocols, officeapi.WatchProtocol) || slices.Contains(protocols, officeapi.StandingProtocol) || asksForWebSocket(hello) {
 		f.pool.take(ctx, c, tracked)
 		return
 	}

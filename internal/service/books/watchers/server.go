@@ -63,7 +63,7 @@ type Server struct {
 // NewServer returns a server, which admits nobody until Run has had the source's first news.
 func NewServer(settings Settings, source Source, log *slog.Logger) *Server {
 	config := pin.Server(sign.KeyFromSeed(settings.Seed))
-	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, []string{officeapi.WatchProtocol}
+	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, officeapi.WatchProtocols()
 	return &Server{
 		settings: settings, source: source, log: log, tls: config, handovers: newHandovers(source), ready: make(chan struct{}),
 		members: make(map[string][]*watcher), waiting: make(map[*watcher]struct{}),
@@ -228,6 +228,7 @@ func (s *Server) admit(ctx context.Context, w *watcher) (err error) {
 		return code.BadConfig.Errorf("the office keeps another ledger's books")
 	}
 	w.out.unproved, w.out.trusted = request.Unproved, request.Epoch
+	w.out.standings = w.conn.ConnectionState().NegotiatedProtocol == officeapi.StandingProtocol
 	for joined := false; !joined; {
 		admission, err := s.source.Admit(ctx, w.key)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/crypto/sign"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/push"
 )
@@ -42,10 +43,11 @@ type Entry struct {
 	Position, TimeMs     uint64
 	ID                   share.ID
 	Repeats, EndedBy     uint64
-	Void                 bool
+	Revision, AmountWh   uint64 // see officeapi.Standing
+	Void, Pending        bool
 	Author, Counterparty string // either may be empty
 
-	// Amends, unless nil, is the counterparty's earlier void, whose deal the trade at Position has ended. That trade is not
+	// Amends, unless nil, is an earlier trade of the counterparty's, whose deal the trade at Position has ended or adjusted. That trade is not
 	// the counterparty's, so this entry has nothing else, and follows that trade's own.
 	Amends *Entry
 }
@@ -66,6 +68,8 @@ type Horizon struct {
 	Epoch   uint64           // nor in an earlier epoch
 	Roster  ledger.RosterRef // no trade up to Through is under a later one
 	Stale   time.Duration    // since the office last knew that it had the whole ledger
+
+	Losses []officeapi.Loss // up to Through; many share it, so nobody may change it
 
 	ProofsFromMs uint64 // the proofs of earlier trades have expired
 

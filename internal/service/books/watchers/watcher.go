@@ -117,6 +117,7 @@ func (w *watcher) perform(next *step, view Horizon) error {
 		out.pong(&officeapi.Pong{Roster: view.Roster})
 		out.flush()
 	}
+	out.addLosses()
 	out.pong(next.before)
 	if next.recall != nil {
 		next.recall.Member = w.member

@@ -1,0 +1,31 @@
+package agent
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/office"
+)
+
+func TestAPagesTimeStopsAtALossThatMayHaveAcceptedAnOffer(t *testing.T) {
+	var offers answers
+	offers.dir = filepath.Join(t.TempDir(), "keys")
+	offer := &deal.Offer{Deal: deal.ID{1}, Terms: deal.Terms{Expires: time.Unix(30, 0)}}
+	if err := offers.note(offer, time.Unix(20, 0)); err != nil {
+		t.Fatal(err)
+	}
+	before, during, after := office.Loss{FromMs: 5000, UntilMs: 6000}, office.Loss{FromMs: 25_000, UntilMs: 26_000}, office.Loss{FromMs: 35_000, UntilMs: 36_000}
+	for _, c := range []struct {
+		losses []office.Loss
+		want   int64
+	}{{[]office.Loss{before, after}, 40}, {[]office.Loss{before, during, after}, 25}} {
+		f := newFeed(office.Cursor{})
+		f.take(&office.News{Time: time.Unix(40, 0), Current: true})
+		f.heldAt = new(doubtfulLosses).firstFrom(c.losses, &offers)
+		if p, lapsed := f.page(0, 1, offer.Expires); p.Time.Unix() != c.want || lapsed != (c.want == 40) || p.TimeHeld == lapsed {
+			t.Errorf("with the losses %v, the page's time is %d, and news is %v", c.losses, p.Time.Unix(), lapsed)
+		}
+	}
+}

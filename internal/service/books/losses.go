@@ -1,0 +1,26 @@
+package books
+
+import (
+	"tidewater.example/sealed/internal/net/officeapi"
+)
+
+// lacked returns the spans of written-off trades, up to a position, that the books have not read. It joins the earliest if they are too many.
+func (v *view) lacked(through uint64) ([]officeapi.Loss, error) {
+	_, lacked, err := v.leftOut()
+	if err != nil {
+		return nil, err
+	}
+	spans := lacked.UpTo(through)
+	if extra := len(spans) - officeapi.MaxLosses; extra > 0 {
+		spans = append(officeapi.Set{{First: spans[0].First, Last: spans[extra].Last}}, spans[extra+1:]...)
+	}
+	losses := make([]officeapi.Loss, len(spans))
+	for i, span := range spans {
+		ends, err := v.tradesAt(int64(span.First), int64(span.Last))
+		if err != nil {
+			return nil, err
+		}
+		losses[i] = officeapi.Loss{Last: span.Last, FromMs: uint64(ends[0].timeMs), UntilMs: uint64(ends[1].timeMs)}
+	}
+	return losses, nil
+}
