@@ -53,9 +53,13 @@ func (c *cluster) hideDecree(lucky devnet.Process) (arm func(bool), frozen *atom
 		if before.Store(nil); !on {
 			return
 		}
-		proof, err := c.Remote(lucky).Registry(c.ctx, remote.RegistryRequest{})
-		ok(c.t, err)
-		before.Store(&proof.Header)
+		c.until(lucky, "gave its registry", func(*remote.StatusReply) bool { // after a restart, this call's link may come up later than the status's
+			proof, err := c.Remote(lucky).Registry(c.ctx, remote.RegistryRequest{})
+			if err == nil {
+				before.Store(&proof.Header)
+			}
+			return err == nil
+		})
 	}
 	return arm, c.hideOutcome(lucky, func(h *ledger.Header) bool {
 		return before.Load() != nil && h.Registry != before.Load().Registry && h.Height > before.Load().Height
