@@ -81,7 +81,7 @@ func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 	for _, t := range trades {
 		switch {
 		case named[t.ID], t.Marked:
-		case t.Standing == Binding:
+		case t.Standing == Binding && ev.mayHaveLostSlipOf(t):
 			entries = append(entries, Entry{Mark: t.Order, ID: t.ID, Doubt: Unnamed})
 		case t.Standing == WrittenOff:
 			entries = append(entries, Entry{ID: t.ID, Doubt: Unread})
@@ -89,6 +89,17 @@ func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 	}
 	slices.SortStableFunc(entries, func(a, b Entry) int { return bytes.Compare(a.Mark[:], b.Mark[:]) })
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Mark == b.Mark })
+}
+
+// mayHaveLostSlipOf reports whether a trade with no mark and no slip may have had a reference.
+// It had none if the outboxes have kept slips of their own, and have never had to be recovered.
+func (ev Evidence) mayHaveLostSlipOf(t Trade) bool {
+	if ev.Before != nil && t.Position >= ev.Before.From {
+		_, doubted := ev.Before.Entry(t.Order)
+		return doubted
+	}
+	recovered := func(s Slip) bool { return s.Mark == nil || filepath.Base(filepath.Dir(s.Path)) == "recovered" }
+	return len(ev.Slips) == 0 || slices.ContainsFunc(ev.Slips, recovered)
 }
 
 // StampedThrough returns the position of the last receipt that an outbox has had, or zero unless its stamp says that it has lost no slip:
