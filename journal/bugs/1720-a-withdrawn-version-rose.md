@@ -8,8 +8,10 @@
 
 **Cause.** The next version is fixed when the notice begins, and `apply` looked only at later decrees.
 
-**Fix.** For a version below this build's, `apply` asks the dealers for the coming committee, and then surveys again. It fails as `replayed` if a higher version is in force, or f + 1 dealers say that one is fixed. It succeeds only if f + 1 say that none is. The ledger's rule is unchanged, since nodes of two releases must agree on it.
+**Fix.** For a version below this build's, `apply` waits until f + 1 dealers have the decree's block and are in no notice, and then surveys again. It fails as `replayed` if a higher version is in force. The ledger's rule is unchanged, since nodes of two releases must agree on it.
 
-**Cost.** One more call to each dealer and one survey, for such decrees alone. The dealers' word is a hint: a lagging honest dealer beside f liars could still hide a notice.
+A first fix asked the dealers for their hint of the coming committee. Only nodes and gateways may ask that, so every timely withdrawal ended as `unconfirmed`, which the run without the trigger showed. The handover's phase is in a node's public status.
+
+**Cost.** One more call to each dealer, one survey, and the rest of any notice, for such decrees alone.
 
 **Test.** `TestAWithdrawalIsConfirmedOnlyIfNoHigherVersionIsFixed`.

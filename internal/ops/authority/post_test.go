@@ -85,25 +85,23 @@ func TestAnAnchorOrATransferThatTheLedgerMustRefuseIsRefused(t *testing.T) {
 func TestAWithdrawalIsConfirmedOnlyIfNoHigherVersionIsFixed(t *testing.T) {
 	sitting := *ledgertest.New(t, 4).State.Committee
 	for name, c := range map[string]struct {
-		inForce uint32
-		coming  []uint32
-		closed  bool
-		want    string
+		inForce     uint32
+		outOfNotice int
+		closed      bool
+		want        string
 	}{
-		"no notice":                 {2, []uint32{0, 0, 0}, false, "confirmed"},
-		"a notice of no rise":       {2, []uint32{2, 2, 2}, false, "confirmed"},
-		"one liar tells of a rise":  {2, []uint32{4, 0, 0, 0}, false, "confirmed"},
-		"a notice of a rise":        {2, []uint32{4, 4, 0, 0}, false, "too late"},
-		"a rise":                    {4, nil, false, "too late"},
-		"too few answers":           {2, []uint32{4, 0}, false, "unknown"},
-		"an unknown next committee": {2, []uint32{0, 0, 0}, true, "unknown"},
+		"no notice":                   {2, 2, false, "confirmed"},
+		"a notice":                    {2, 0, false, "unknown"},
+		"a notice that a liar denies": {2, 1, false, "unknown"},
+		"an unknown next committee":   {2, 4, true, "unknown"},
+		"a rise":                      {4, 4, false, "too late"},
 	} {
 		sitting.Version = c.inForce
 		s := &status.Survey{Tip: follow.Tip{Header: ledger.Header{Epoch: sitting.Epoch}, Recent: true}, Committee: &ledger.ProvenCommittee{Committee: &sitting}}
 		if c.closed {
 			s.Header.Next[0] = 1
 		}
-		err := withdrawalVerdict(&ledger.Decree{Act: ledger.AllowVersion, Protocol: 2}, 1, c.coming, s)
+		err := withdrawalVerdict(&ledger.Decree{Act: ledger.AllowVersion, Protocol: 2}, 1, c.outOfNotice, s)
 		_, unknown := errors.AsType[undecidedError](err)
 		if outcomes := map[string]bool{"confirmed": err == nil, "too late": errors.Is(err, code.Replayed), "unknown": unknown}; !outcomes[c.want] {
 			t.Errorf("%s: %v", name, err)

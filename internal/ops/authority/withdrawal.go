@@ -10,43 +10,30 @@ import (
 )
 
 // confirmWithdrawal fails if a decree that allows a version was ordered too late to keep a higher one out.
-// A handover fixes the next version when its notice begins, so that may be so before the version has risen.
+// A handover fixes the next version when its notice begins, so the outcome is undecided while a notice runs.
 func confirmWithdrawal(ctx context.Context, o *status.Observer, d *ledger.Decree, outcome *Outcome) error {
 	if d.Act != ledger.AllowVersion || d.Protocol >= committee.Version {
 		return nil
 	}
-	asked := outcome.Survey.Committee.Committee
-	var coming []uint32
-	if asked.Version <= d.Protocol {
-		coming = o.ComingVersions(ctx, asked, outcome.Height)
-	}
-	// The survey comes second, because dealers also tell of no notice once it has ended.
+	outOfNotice := o.DealersOutOfNotice(ctx, outcome.Survey.Committee.Committee, outcome.Height)
+	// The survey comes second, so that it shows the version of any notice that ended before the dealers answered.
 	s, err := o.Survey(ctx)
 	if err != nil {
 		return undecidedError("it is in a block, but no node proves which version is in force")
 	}
-	return withdrawalVerdict(d, outcome.Height, coming, s)
+	return withdrawalVerdict(d, outcome.Height, outOfNotice, s)
 }
 
-// withdrawalVerdict decides confirmWithdrawal, given the next committee's version by each dealer that answered, and a later survey.
-func withdrawalVerdict(d *ledger.Decree, height uint64, coming []uint32, s *status.Survey) error {
-	rising := 0
-	for _, version := range coming {
-		if version > d.Protocol {
-			rising++
-		}
-	}
-	threshold, sitting := s.Committee.Size().Threshold(), s.Committee.Version
+// withdrawalVerdict decides confirmWithdrawal, given how many dealers had the decree's block and no notice, and a later survey.
+// A threshold of them includes an honest one, so any later notice goes by the decree.
+func withdrawalVerdict(d *ledger.Decree, height uint64, outOfNotice int, s *status.Survey) error {
 	closed := s.Header.Closes() && s.Header.Epoch == s.Committee.Epoch
-	heard := sitting == committee.FirstVersion || len(coming)-rising >= threshold // version 1 gives no notice
-	const tooLate = "decree %d was ordered in block %d, but too late to hold the ledger at version %d: %s, and the version never falls; upgrade every node, gateway and member"
 	switch {
-	case sitting > d.Protocol:
-		return code.Replayed.Errorf(tooLate, d.Number, height, d.Protocol, "a higher one is in force")
-	case rising >= threshold:
-		return code.Replayed.Errorf(tooLate, d.Number, height, d.Protocol, "the handover that is about to close has fixed a higher one")
-	case closed || !s.Recent || !heard:
-		return undecidedError("it is in a block, but too few dealers say whether a handover had already fixed a higher version")
+	case s.Committee.Version > d.Protocol:
+		return code.Replayed.Errorf("decree %d was ordered in block %d, but too late to hold the ledger at version %d: version %d is in force, "+
+			"and the version never falls; upgrade every node, gateway and member", d.Number, height, d.Protocol, s.Committee.Version)
+	case closed || !s.Recent || outOfNotice < s.Committee.Size().Threshold():
+		return undecidedError("it is in a block, but a handover may already have fixed a higher version")
 	}
 	return nil
 }
