@@ -75,6 +75,9 @@ type Item struct {
 	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
 	// The office that passed it may have lacked it, or else this is a repeat. It is also set for a void whose other half is such a trade.
 	Returned bool `json:"returned,omitzero"`
+	// Recovered is set by a watch for an item that comes in order, at a place that the ledger has written off.
+	// It matters to a program that serves other readers from one watch, since they may have passed it by.
+	Recovered bool `json:"-"`
 	// Amended marks a trade that comes again because a void or an adjustment of its deal has taken effect, by a trade to the other party.
 	// It is the member's own half, or the deal's acceptance if the member was off the roster and was sent none.
 	Amended bool `json:"amended,omitzero"`

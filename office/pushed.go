@@ -29,6 +29,7 @@ func (s *session) verify(ctx context.Context) error {
 		items, err := check(ctx, records[:alike])
 		for i, item := range items {
 			item.Amended, item.AmendedAt = records[i].amended, records[i].amendedAt()
+			item.Recovered = records[i].standing.Recovered
 			item.Returned = records[i].Returned && !item.Amended
 			if item.Amended && item.Place() <= max(s.watch.progress.position, item.Position) {
 				continue // the member has had the trade that changed the deal

@@ -2,9 +2,9 @@
 
 **Status: fixed.**
 
-**Found by.** A model, by reading, after the same fault was fixed in Go.
+**Found by.** An independent tester, a model, after the same fault was fixed in Go.
 
-**How it showed.** It was not shown on real processes. By the code, `current` was true while frames were waiting behind a slow caller.
+**How it showed.** While the caller was busy, 1,500 trades came. Its next news said `current` with few of them.
 
 **Cause.** The rule was written twice, and TypeScript's looked only at the position and the last pong.
 

@@ -39,7 +39,13 @@ const readPong = (d: Decoder) => ({
   advancing: d.u8(1) === 1,
 });
 
-const readStanding = (d: Decoder) => ({ revision: word(d), amountWh: word(d), pending: d.u8(1) === 1, amendedAt: d.u64() });
+const readStanding = (d: Decoder) => ({
+  revision: word(d),
+  amountWh: word(d),
+  pending: d.u8(1) === 1,
+  amendedAt: d.u64(),
+  recovered: d.u8(1) === 1,
+});
 
 /** A span of written-off trades that an office has not read. */
 export interface Loss {

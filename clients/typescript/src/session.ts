@@ -83,7 +83,8 @@ export class Session {
         const failure = await this.#fill(burst, frames).catch((err: Error) => err);
         const wasCurrent = this.currency.current;
         const intake = { frames: burst.frames ?? 0, pong: burst.pong, position: this.watch.progress.position, waiting: frames.ready };
-        if (this.currency.take(intake)) expected.askNow();
+        const tradesAt = burst.items.length > 0 ? performance.now() : undefined;
+        if (this.currency.take({ ...intake, tradesAt })) expected.askNow();
         if (burst.pong || burst.items.length + burst.gap.length > 0 || this.currency.current !== wasCurrent) yield burst;
         if (failure) throw failure;
       }

@@ -94,6 +94,11 @@ test("a watch is not current while frames wait, nor after an overrun until a pon
     [{}, true, false],
     [{ pong: { staleMs: 0, timeMs: 0 } }, false, false],
     [{ pong: { staleMs: 0, timeMs: 1 } }, false, true],
+    [{ pong: { staleMs: 0, timeMs: 0 } }, true, false],
+    [{ pong: { staleMs: 0, timeMs: 1 } }, false, true],
+    ...[1000, 1300, 1600, 1900].map((tradesAt): (typeof steps)[0] => [{ tradesAt }, false, true]),
+    [{ tradesAt: 2200 }, true, false],
+    [{ pong: { staleMs: 0, timeMs: 1 } }, false, true],
     [{ pong: { staleMs: 13_000, timeMs: 1 } }, false, false],
     [{}, false, false],
   ];

@@ -19,6 +19,7 @@ type Standing struct {
 	Revision, AmountWh uint64 // of the deal's adjustment that bills count
 	Pending            bool   // the trade is half of a void or an adjustment, and would take effect with its other half
 	AmendedAt          uint64 // the position in whose place an Amended comes
+	Recovered          bool   // the record comes in order, but the ledger has written its place off, so another watch may have passed it by
 }
 
 // A Loss is a span of written-off trades that an office has not read, and so cannot give to their parties.
@@ -56,6 +57,7 @@ func (s *Standing) Code(c *wire.Codec) {
 	c.U64(&s.AmountWh)
 	c.Bool(&s.Pending)
 	c.U64(&s.AmendedAt)
+	c.Bool(&s.Recovered)
 }
 
 // Code implements wire.Value.

@@ -53,7 +53,7 @@ func (f *feed) indexAfter(position uint64) int {
 
 func (f *feed) take(news *office.News) {
 	for _, item := range news.Items {
-		if item.Returned {
+		if item.Returned || item.Recovered {
 			f.noteReturn(item.Position)
 		}
 		if item.Ending() > 0 || item.EndedBy > 0 || item.Adjusted.Revision > 0 {

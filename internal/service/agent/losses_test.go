@@ -29,3 +29,12 @@ func TestAPagesTimeStopsAtALossThatMayHaveAcceptedAnOffer(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerThatHasPassedARecoveredTradeIsToldByAWatchThatBeganBeforeIt(t *testing.T) {
+	f := newFeed(office.Cursor{})
+	recovered := &office.Item{Record: deal.Record{Position: 3}, Recovered: true}
+	f.take(&office.News{Items: []*office.Item{recovered}, Cursor: office.Cursor{Position: 9}, Current: true})
+	if p, news := f.page(7, 9, time.Time{}); !news || len(p.Returned) != 1 || p.Returned[0] != 3 {
+		t.Errorf("it is told of %v", p.Returned)
+	}
+}

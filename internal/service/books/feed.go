@@ -1,6 +1,7 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -246,11 +247,24 @@ func (f *feed) Admit(ctx context.Context, key client.PublicKey) (watchers.Admiss
 
 // Page implements watchers.Source.
 func (f *feed) Page(ctx context.Context, span watchers.Span) (watchers.Page, error) {
+	writtenOff, err := f.tips.writtenOff(ctx)
+	if err != nil {
+		return watchers.Page{}, err
+	}
 	if err := f.paging.Acquire(ctx, 1); err != nil {
 		return watchers.Page{}, err
 	}
 	defer f.paging.Release(1)
-	return f.books.page(ctx, span)
+	page, err := f.books.page(ctx, span)
+	markRecovered(page.Entries, writtenOff)
+	return page, err
+}
+
+// markRecovered takes entries that nobody else has yet.
+func markRecovered(entries []*watchers.Entry, writtenOff officeapi.Set) {
+	for _, e := range entries {
+		cmp.Or(e.Amends, e).Recovered = writtenOff.Has(e.Position)
+	}
 }
 
 // Returned implements watchers.Source.

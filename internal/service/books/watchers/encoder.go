@@ -146,7 +146,7 @@ func (b *burst) records(entries []*Entry, returned bool) {
 
 // addStanding adds what an entry's record has no field for, unless there is nothing, as for most deals.
 func (b *burst) addStanding(e *Entry, amendedAt uint64) {
-	s := officeapi.Standing{Revision: e.Revision, AmountWh: e.AmountWh, Pending: e.Pending, AmendedAt: amendedAt}
+	s := officeapi.Standing{Revision: e.Revision, AmountWh: e.AmountWh, Pending: e.Pending, AmendedAt: amendedAt, Recovered: e.Recovered}
 	if b.standings && s != (officeapi.Standing{}) {
 		b.add(new(s))
 	}

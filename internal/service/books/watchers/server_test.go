@@ -71,7 +71,7 @@ func TestAMemberIsToldWhenTheVoidToTheOtherPartyEndsItsDeal(t *testing.T) {
 		o.publish(func(news *News) {
 			o.horizon.Through++
 			amended := *o.entries[0]
-			amended.EndedBy = 2
+			amended.Void, amended.EndedBy = true, 2
 			news.Entries = []*Entry{{Position: 2, Counterparty: "ann", Amends: &amended}}
 		})
 		ann.expect("committee 1, block 1, batch, void 1 ended by 2")

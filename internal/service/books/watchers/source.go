@@ -45,6 +45,7 @@ type Entry struct {
 	Repeats, EndedBy     uint64
 	Revision, AmountWh   uint64 // see officeapi.Standing
 	Void, Pending        bool
+	Recovered            bool   // see officeapi.Standing
 	Author, Counterparty string // either may be empty
 
 	// Amends, unless nil, is an earlier trade of the counterparty's, whose deal the trade at Position has ended or adjusted. That trade is not
