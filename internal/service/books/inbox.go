@@ -53,8 +53,8 @@ func (b *Books) Amended(ctx context.Context, member string, q office.Query, page
 			return err
 		}
 		due = slices.DeleteFunc(due, func(a amendment) bool { return uint64(a.again) > q.After })
-		entries, err := b.amended(v, map[string][]amendment{member: due[:min(len(due), officeapi.InboxPage)]}, through)
-		for _, e := range entries {
+		again, err := b.amended(v, map[string][]amendment{member: due[:min(len(due), officeapi.InboxPage)]}, through)
+		for _, e := range again {
 			amended = append(amended, office.Amendment{At: e.Position, Entry: listed(e.Amends)})
 		}
 		return err
