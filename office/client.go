@@ -40,21 +40,24 @@ type Client struct {
 	// Dial, unless nil, opens each connection in place of TCP, for instance through a proxy. The office's key is still checked.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
-	member   *client.Member
-	contacts []Contact // in the order in which they are tried
+	member    *client.Member
+	contacts  *atomic.Pointer[[]Contact] // see listed
+	profile   string                     // from which they are read again, or empty
+	rankedFor string                     // the member's name, or else its key
 
-	answered   *atomic.Pointer[Contact] // the office that answered last, at which the next call begins
+	answered   *atomic.Pointer[Contact] // the office that answered last, at which the next call or watch begins
 	disclosing *sync.Mutex              // an inbox checks many trades at once, and an office takes few calls of one member
 }
 
 // New returns a client of one or more offices. It makes no connection yet.
 func New(m *client.Member, contact Contact, others ...Contact) *Client {
 	card, _ := m.Ledger().Roster().ByKey(m.Address().Sign)
-	contacts := rank(append([]Contact{contact}, others...), cmp.Or(card.Name, m.Address().Sign.String()))
-	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, answered: new(atomic.Pointer[Contact]), disclosing: new(sync.Mutex)}
+	name := cmp.Or(card.Name, m.Address().Sign.String())
+	contacts := holding(rank(append([]Contact{contact}, others...), name))
+	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, rankedFor: name, answered: new(atomic.Pointer[Contact]), disclosing: new(sync.Mutex)}
 }
 
-// GoOnFrom has c begin its calls at the office that has answered an earlier client, which may be nil. It is for a
+// GoOnFrom has c begin its calls and watches at the office that has answered an earlier client, which may be nil. It is for a
 // program that opens a client for each use, and must come before that use.
 func (c *Client) GoOnFrom(earlier *Client) {
 	if earlier != nil {
@@ -64,11 +67,17 @@ func (c *Client) GoOnFrom(earlier *Client) {
 
 // inOrder returns the offices in the order in which a call tries them.
 func (c *Client) inOrder() []Contact {
-	first := c.answered.Load()
-	if first == nil || !slices.Contains(c.contacts, *first) {
-		return c.contacts
+	contacts := c.listed()
+	return withFirst(contacts, contacts[c.chosen(contacts)])
+}
+
+// chosen returns the index of the office that answered last, or 0 if that is not among these.
+func (c *Client) chosen(contacts []Contact) int {
+	last := c.answered.Load()
+	if last == nil {
+		return 0
 	}
-	return withFirst(c.contacts, *first)
+	return max(slices.Index(contacts, *last), 0)
 }
 
 func withFirst(offices []Contact, first Contact) []Contact {
@@ -78,7 +87,7 @@ func withFirst(offices []Contact, first Contact) []Contact {
 // at returns a copy of c that asks one office alone.
 func (c *Client) at(office Contact) *Client {
 	only := *c
-	only.contacts, only.answered = []Contact{office}, new(atomic.Pointer[Contact])
+	only.contacts, only.profile, only.answered = holding([]Contact{office}), "", new(atomic.Pointer[Contact])
 	return &only
 }
 

@@ -1,6 +1,8 @@
 package office
 
 import (
+	"sync/atomic"
+
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/rosters/offices"
 )
@@ -13,14 +15,34 @@ const ContactFile = offices.File
 // prove the key that the member has under the roster in force.
 type Contact offices.Contact
 
-// Open is New with the contacts that a profile holds.
+// Open is New with the contacts that a profile holds. The client reads them again for each call, and a watch
+// for each connection, so an office that is moved or added needs no restart.
 func Open(m *client.Member, profile string) (*Client, error) {
 	listed, err := offices.Read(profile)
 	if err != nil {
 		return nil, err
 	}
 	contacts := convert[Contact](listed)
-	return New(m, contacts[0], contacts[1:]...), nil
+	c := New(m, contacts[0], contacts[1:]...)
+	c.profile = profile
+	return c, nil
+}
+
+// listed returns the offices in the order of their rank. While the profile's list cannot be read, as in the middle of an edit, the last one holds.
+func (c *Client) listed() []Contact {
+	if c.profile == "" {
+		return *c.contacts.Load()
+	}
+	if read, err := offices.Read(c.profile); err == nil {
+		c.contacts.Store(new(rank(convert[Contact](read), c.rankedFor)))
+	}
+	return *c.contacts.Load()
+}
+
+func holding(contacts []Contact) *atomic.Pointer[[]Contact] {
+	held := new(atomic.Pointer[[]Contact])
+	held.Store(&contacts)
+	return held
 }
 
 // rank returns the contacts in the order in which a member tries them.
@@ -37,4 +59,4 @@ func convert[To, From Contact | offices.Contact](contacts []From) []To {
 }
 
 // Offices returns how many offices a call may try.
-func (c *Client) Offices() int { return len(c.contacts) }
+func (c *Client) Offices() int { return len(c.listed()) }

@@ -45,6 +45,12 @@ func newFailover(offices int) *failover {
 	return f
 }
 
+// beginAt puts an office first, before any has been dialled.
+func (f *failover) beginAt(office int) *failover {
+	f.order = slices.Insert(slices.Delete(f.order, office, office+1), 0, office)
+	return f
+}
+
 // office returns the one to dial.
 func (f *failover) office() int { return f.order[0] }
 

@@ -30,7 +30,7 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	secret, _ := c.member.Keys().GrantKey()
 	request.Grant = wire.Marshal(read.NewGrantClaim(request.Ledger, c.member.Address().Sign, &secret))
 	var writtenOff officeapi.Set
-	if p.AsOf != 0 || len(c.contacts) > 1 {
+	if p.AsOf != 0 || c.Offices() > 1 {
 		if writtenOff, err = c.member.WrittenOff(ctx); err != nil {
 			return nil, err
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -107,10 +109,20 @@ func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
 			yield(nil, err)
 			return
 		}
-		offices := newFailover(len(w.client.contacts))
+		var contacts []Contact
+		var offices *failover
 		for {
-			s := &session{watch: w, office: w.client.contacts[offices.office()], lastResort: offices.untried == 0, revisited: make(map[revisit]bool)}
-			stopped := s.run(ctx, func(n *News) bool { return yield(n, nil) })
+			if listed := w.client.listed(); !slices.Equal(listed, contacts) {
+				contacts, offices = listed, newFailover(len(listed)).beginAt(w.client.chosen(listed))
+			}
+			s := &session{watch: w, office: contacts[offices.office()], lastResort: offices.untried == 0, revisited: make(map[revisit]bool)}
+			choose := sync.OnceFunc(func() { w.client.answered.Store(new(s.office)) })
+			stopped := s.run(ctx, func(n *News) bool {
+				if n.Current {
+					choose()
+				}
+				return yield(n, nil)
+			})
 			if stopped {
 				return
 			}
@@ -118,7 +130,7 @@ func (w *Watch) Follow(ctx context.Context) iter.Seq2[*News, error] {
 				break
 			}
 			within, err := offices.leave(s.parting, spreadOf(w.client.member.Ledger().Roster().Members()))
-			if err != nil {
+			if err != nil && slices.Equal(contacts, w.client.listed()) { // or else an office is yet to be asked
 				yield(nil, err)
 				return
 			}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/ops/devnet"
 	"tidewater.example/sealed/internal/service/agent"
+	"tidewater.example/sealed/internal/storage/profiles"
 	"tidewater.example/sealed/office"
 )
 
@@ -54,10 +55,15 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	c := startCluster(t, devnet.Options{Dealers: 4, Office: true})
 	t.Run("limits", func(t *testing.T) { keepWithinLimits(t, c) })
 	t.Run("stolen token", func(t *testing.T) { boundAStolenToken(t, c) })
-	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c) })
+	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c, "house") })
 	t.Run("false office", func(t *testing.T) { outliveAFalseOffice(t, c) })
 	t.Run("refused acceptance", func(t *testing.T) { forgetARefusedAcceptance(t, c) })
 	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })
+	t.Run("keys beside a dead gateway", func(t *testing.T) {
+		gateway, err := c.Named("g1")
+		must(t, err)
+		enrollAndReplaceTheKey(t, c, "barn", gateway...)
+	})
 }
 
 func keepWithinLimits(t *testing.T, c *devnet.Cluster) {
@@ -201,8 +207,9 @@ func countOtherDeals(t *testing.T, c *devnet.Cluster) {
 	start(t, profile).refuses(503, "unavailable", "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
 }
 
-func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {
-	profile := filepath.Join(t.TempDir(), "house")
+// enrollAndReplaceTheKey kills the given processes before the decree that replaces the key.
+func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster, member string, down ...devnet.Process) {
+	profile := filepath.Join(t.TempDir(), member)
 	run := func(args ...string) []byte {
 		t.Helper()
 		out, err := exec.Command("sealed-agent", append(args, "--profile", profile)...).Output()
@@ -212,7 +219,7 @@ func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {
 	admit := func(act string) client.PublicKey {
 		t.Helper()
 		card := filepath.Join(t.TempDir(), "card")
-		must(t, os.WriteFile(card, run("card", "--name", "house"), 0o600))
+		must(t, os.WriteFile(card, run("card", "--name", member), 0o600))
 		ledger, proposal := []string{"--genesis", c.GenesisPath(), "--roster", c.RosterPath()}, card+".json"
 		for _, step := range [][]string{
 			{"propose", act, "--out", proposal, card},
@@ -224,23 +231,56 @@ func enrollAndReplaceTheKey(t *testing.T, c *devnet.Cluster) {
 				t.Fatalf("%v: %v: %s", step, err, out)
 			}
 		}
-		return decode[struct{ Sign client.PublicKey }](t, string(run("card", "--name", "house"))).Sign
+		return decode[struct{ Sign client.PublicKey }](t, string(run("card", "--name", member))).Sign
 	}
 	run("init", "--genesis", c.GenesisPath(), "--roster", c.RosterPath())
 	first := admit("admit-member")
 	p := start(t, profile)
 	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "as a newcomer")
+	offerKey, proposal := client.NewKey(), termsOf(1, "m3", "")
+	contact, err := os.ReadFile(filepath.Join(c.ProfileDir("m0"), office.ContactFile))
+	must(t, err, os.WriteFile(filepath.Join(profile, office.ContactFile), contact, 0o600))
+	p.repeat("POST /v1/offers", offerKey, proposal)
 	run("replace-key")
+	p.refuses(422, "unknown_member", "POST /v1/trades?to=nobody&wait=300", client.NewKey(), "to a wrong name")
 	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "before the decree")
+	must(t, c.Kill(down...))
 	second := admit("replace-key")
-	waitUntil(t, "the agent has the new key", func() bool {
-		r, err := p.try("GET /v1/member", "", "")
-		return err == nil && r.status == 200 && decode[agent.Member](t, string(r.body)).Key == second
-	})
+	// A repeat needs no call to the ledger, so only the agent's own check keeps the retired key's signature from the caller.
+	if got := decode[deal.Offer](t, p.repeat("POST /v1/offers", offerKey, proposal)).Key; got != second {
+		t.Errorf("after the decree an offer has the key %v, and not %v", got, second)
+	}
 	p.call(200, "POST /v1/trades?to=m3&wait=300", client.NewKey(), "after the decree")
-	if name := decode[agent.Member](t, p.call(200, "GET /v1/member", "", "")).Name; name != "house" || first == second {
+	if name := decode[agent.Member](t, p.call(200, "GET /v1/member", "", "")).Name; name != member || first == second {
 		t.Errorf("the member is called %q, and its keys were %v and %v", name, first, second)
 	}
+
+	// With the old key lost, a key with no time needs first_card, which is set beside the running agent.
+	p.kill()
+	must(t, os.RemoveAll(filepath.Join(profile, "former")))
+	p = start(t, profile)
+	p.refuses(422, "lost_key", "POST /v1/trades?to=m3&wait=300", "order-1", "with no time")
+	must(t, profiles.SetFirstCard(profile, second))
+	_, _ = p.try("POST /v1/trades?to=m3&wait=0", "order-2", "with no caller waiting") // the agent may be starting again
+	p.repeat("POST /v1/trades?to=m3&wait=300", "order-1", "with no time")
+	if failed := p.drained(); len(failed) > 0 {
+		t.Errorf("after first_card an order has failed: %+v", failed)
+	}
+}
+
+// repeat sends a request until it gets 200, as a controller does, and allows only the answers that a controller repeats after.
+func (p *process) repeat(request, key, body string) string {
+	p.t.Helper()
+	var last response
+	waitUntil(p.t, request+" gets 200", func() bool {
+		r, err := p.try(request, key, body)
+		if err == nil && r.status != 200 && r.status != 202 && r.status != 503 {
+			p.t.Fatalf("%s: got %d %.600s", request, r.status, r.body)
+		}
+		last = r
+		return err == nil && r.status == 200
+	})
+	return string(last.body)
 }
 
 func TestHealthAndMetricsShowAnOutage(t *testing.T) {

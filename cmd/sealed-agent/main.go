@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"syscall"
+	"time"
 
 	"tidewater.example/sealed/internal/base/logqueue"
 	"tidewater.example/sealed/internal/ops/cli"
@@ -55,7 +56,8 @@ Example:
 
 type command struct {
 	agent.Options
-	address netip.AddrPort
+	address  netip.AddrPort
+	listener *net.TCPListener // nil until the first agent is open
 }
 
 func main() {
@@ -103,19 +105,18 @@ func (c *command) run(ctx context.Context) error {
 	}
 	limitCores()
 	limitMemory(0)
-	announce := func(address net.Addr) { fmt.Printf("http://%v\n", address) }
+	defer c.closeListener()
 	for {
-		err := c.serve(ctx, announce)
-		if !errors.Is(err, agent.ErrKeyReplaced) {
+		err := c.serve(ctx)
+		if !errors.Is(err, agent.ErrProfileChanged) {
 			return err
 		}
-		c.Log.Info("the profile's new key is in force, so the agent starts again with it")
-		announce = func(net.Addr) {}
+		c.Log.Info("the profile's keys or first_card have changed, so the agent starts again with them")
 	}
 }
 
-// serve runs the agent with the key that the profile has now. It notes the port, so that a later call takes the same.
-func (c *command) serve(ctx context.Context, announce func(net.Addr)) error {
+// serve runs the agent with the profile as it is now.
+func (c *command) serve(ctx context.Context) error {
 	a, err := agent.Open(c.Options)
 	if err != nil {
 		return err
@@ -123,14 +124,30 @@ func (c *command) serve(ctx context.Context, announce func(net.Addr)) error {
 	defer a.Close()
 	limitMemory(len(a.Roster().Cards))
 
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(c.address))
-	if err != nil {
-		return fmt.Errorf("%w; choose another address with --listen", err)
+	if c.listener == nil {
+		c.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(c.address))
+		if err != nil {
+			return fmt.Errorf("%w; choose another address with --listen", err)
+		}
+		fmt.Printf("http://%v\n", c.listener.Addr())
 	}
-	c.address = listener.Addr().(*net.TCPAddr).AddrPort()
-	announce(listener.Addr())
-	return a.Serve(ctx, listener)
+	if err := c.listener.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	return a.Serve(ctx, lentListener{c.listener})
 }
+
+func (c *command) closeListener() {
+	if c.listener != nil {
+		c.listener.Close()
+	}
+}
+
+// A lentListener keeps its port when it is closed, so that callers wait for the next agent and are not refused.
+type lentListener struct{ *net.TCPListener }
+
+// Close only ends Accept.
+func (l lentListener) Close() error { return l.SetDeadline(time.Unix(1, 0)) }
 
 // limitCores keeps the soft limit on memory effective. With many threads on a busy
 // machine, trades allocate faster than the collector frees. See journal/agent.md.

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
+	"tidewater.example/sealed/internal/storage/profiles"
 	"tidewater.example/sealed/office"
 )
 
@@ -55,22 +56,30 @@ type Agent struct {
 	watches  watches
 	unlock   func()
 
-	commitments commitments
-	census      census
-	tally       tally
-	officeCalls *semaphore.Weighted // see withOffice
-	lastOffices atomic.Pointer[office.Client]
+	opened     credentials
+	profileDue chan struct{} // see hurryNewProfile
+
+	commitments  commitments
+	census       census
+	tally        tally
+	officeCalls  *semaphore.Weighted           // see withOffice
+	firstOffices atomic.Pointer[office.Client] // see openOffices
 
 	accepting sync.Map // the key of each request that is accepting an offer now, by the offer's reference
 }
 
 // Open loads a profile, and makes its token if there is none. It needs no network.
 func Open(o Options) (*Agent, error) {
+	p, err := profiles.Load(o.Profile) // first, so that a change in between is taken for a later one
+	if err != nil {
+		return nil, err
+	}
 	m, err := client.Open(o.Profile)
 	if err != nil {
 		return nil, err
 	}
 	a := &Agent{options: o, member: m, unlock: func() {}, officeCalls: semaphore.NewWeighted(maxOfficeCalls)}
+	a.opened, a.profileDue = credentialsOf(p), make(chan struct{}, 1)
 	a.queue = newQueue(a, o.Log)
 	a.upgrader.log, a.upgrader.step = o.Log, a.upgrade
 	if err := a.openFiles(filepath.Join(o.Profile, stateFolder)); err != nil {
@@ -132,7 +141,7 @@ func (a *Agent) Close() {
 	a.unlock()
 }
 
-// Serve answers callers and drains the queue until the context ends, or with ErrKeyReplaced.
+// Serve answers callers and drains the queue until the context ends, or with ErrProfileChanged.
 // Callers that are waiting for a receipt are then told that their trades are queued.
 func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
@@ -155,7 +164,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer server.Close()
 	failed, ended := make(chan error, 1), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
-	background.Go(func() { ended <- a.awaitNewKey(ctx) })
+	background.Go(func() { ended <- a.awaitNewProfile(ctx) })
 	var why error
 	select {
 	case err := <-failed:

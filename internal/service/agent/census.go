@@ -4,10 +4,8 @@ package agent
 // census: it has the office list the member's deals, and then hears of new ones by a watch. See journal/a-controllers-limits.md.
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -290,17 +288,13 @@ func (a *Agent) countNewDeals(ctx context.Context, after uint64) error {
 	if err != nil {
 		return refusedKey(err)
 	}
-	contacts := a.contactsText()
-	o, err := office.Open(a.member, a.options.Profile)
+	o, err := a.openOffices()
 	if err != nil {
 		return nil
 	}
 	for news, err := range o.Watch(office.Cursor{Position: after}).Follow(ctx) {
 		if err != nil {
 			return refusedKey(err)
-		}
-		if news.Outage != nil && !bytes.Equal(contacts, a.contactsText()) {
-			return nil // the office may have moved
 		}
 		for _, item := range news.Items {
 			if item.Kind == deal.KindDeal && item.EndedBy == 0 {
@@ -309,11 +303,6 @@ func (a *Agent) countNewDeals(ctx context.Context, after uint64) error {
 		}
 	}
 	return nil
-}
-
-func (a *Agent) contactsText() []byte {
-	text, _ := os.ReadFile(filepath.Join(a.options.Profile, office.ContactFile)) // office.Open reports a failure
-	return text
 }
 
 func refusedKey(err error) error {

@@ -64,11 +64,14 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	if err != nil {
 		return nil, err
 	}
-	return &reply[*deal.Offer]{offer}, a.signAnew(offer)
+	return &reply[*deal.Offer]{offer}, a.signAnew(ctx, offer)
 }
 
 // signAnew gives a stored offer the signature of the member's present key, which keeps its deal's ID. Nobody can accept one of a retired key.
-func (a *Agent) signAnew(offer *deal.Offer) error {
+func (a *Agent) signAnew(ctx context.Context, offer *deal.Offer) error {
+	if err := a.checkSigningKey(ctx); err != nil {
+		return err
+	}
 	if offer.Key == a.member.Address().Sign || offer.Ledger != a.member.Ledger().ID() {
 		return nil
 	}
@@ -220,5 +223,5 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 	if err != nil {
 		return nil, err
 	}
-	return &reply[*deal.Offer]{offer}, a.signAnew(offer)
+	return &reply[*deal.Offer]{offer}, a.signAnew(ctx, offer)
 }

@@ -39,7 +39,7 @@ const (
 
 func (a *Agent) handler() http.Handler {
 	mux := http.NewServeMux()
-	api := router{humago.New(mux, apiConfig()), &a.tally}
+	api := router{humago.New(mux, apiConfig()), &a.tally, a.unlessProfileChanged}
 	a.routeTrades(api)
 	a.routeOutbox(api)
 	a.routeDeals(api)
@@ -193,7 +193,8 @@ type reply[Body any] struct{ Body Body }
 // A router takes operations, and counts their answers.
 type router struct {
 	huma.API
-	tally *tally
+	tally  *tally
+	review func(context.Context, *Problem) *Problem // has the last word on each error
 }
 
 // route registers an operation, given as "METHOD /path", and turns its errors into Problems.
@@ -203,7 +204,7 @@ func route[In, Out any](api router, pattern string, op huma.Operation, handle fu
 	huma.Register(api.API, op, func(ctx context.Context, in *In) (*Out, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
-			p := problemOf(err)
+			p := api.review(ctx, problemOf(err))
 			api.tally.note(op.OperationID, p.Code)
 			return nil, p
 		}

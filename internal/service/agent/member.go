@@ -29,14 +29,24 @@ func (a *Agent) withOffice(ctx context.Context, ask func(*office.Client) error) 
 		return client.ErrUnavailable.Errorf("the office has yet to answer earlier requests")
 	}
 	defer a.officeCalls.Release(1)
-	o, err := office.Open(a.member, a.options.Profile)
+	o, err := a.openOffices()
 	if err != nil {
 		return err
 	}
 	o.Wait = callTimeout / 2
-	o.GoOnFrom(a.lastOffices.Load())
-	a.lastOffices.Store(o)
 	return ask(o)
+}
+
+// openOffices returns a client that begins at the office which has last served any call or watch of the agent's.
+func (a *Agent) openOffices() (*office.Client, error) {
+	o, err := office.Open(a.member, a.options.Profile)
+	if err != nil {
+		return nil, err
+	}
+	if !a.firstOffices.CompareAndSwap(nil, o) {
+		o.GoOnFrom(a.firstOffices.Load())
+	}
+	return o, nil
 }
 
 // A Member is the one that an agent acts for.

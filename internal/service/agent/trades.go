@@ -219,6 +219,9 @@ func outcomeOf(r result) (*outcome, error) {
 }
 
 func (a *Agent) send(ctx context.Context, entry client.Queued) (receipt *client.Receipt, repeated bool, err error) {
+	if err := a.holdForNewSettings(entry); err != nil {
+		return nil, false, err
+	}
 	err = a.upgrader.around(ctx, func() (err error) {
 		receipt, repeated, err = a.outbox.Send(ctx, entry)
 		return err

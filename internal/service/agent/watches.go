@@ -52,7 +52,7 @@ func (a *Agent) awaitInbox(ctx context.Context, in *inboxInput) (InboxPage, erro
 	if !leavePlaces(ctx) {
 		return InboxPage{}, client.ErrOverloaded.Errorf("%d requests are waiting already", waitPlaces)
 	}
-	w, err := a.watches.join(in, func() (*office.Client, error) { return office.Open(a.member, a.options.Profile) })
+	w, err := a.watches.join(in, a.openOffices)
 	if err != nil {
 		return InboxPage{}, err
 	}
