@@ -45,6 +45,15 @@ func TestAGatewayWithoutItsRostersFileCallsNobodyUnknown(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatIsCutOffCallsNobodyUnknown(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, r *rig) {
+		r.enact(r.client, r.gateway.Load().members.roster.Load().Ref())
+		r.set(dead, seats(0, 4)...)
+		r.until(r.client, "the gateway misses the dealers", func(s *api.StatusResponse) bool { return !s.Ready })
+		r.wantRefusal(r.client, rigMembers, code.Unavailable)
+	})
+}
+
 // enact seals a block that names a roster, and waits until a gateway has it.
 func (r *rig) enact(c *api.Client, roster ledger.RosterRef) {
 	var height uint64

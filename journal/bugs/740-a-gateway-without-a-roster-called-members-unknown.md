@@ -12,6 +12,6 @@
 
 **Cost.** A stranger, or a member that was removed, is told to try again for as long as that lasts.
 
-**Left.** A gateway that is cut off does not know of later rosters, and still calls a newcomer unknown. `unknown_member` from a gateway is therefore only its word, and the SDK treats it as not final.
+**Left.** A gateway that is cut off does not know of later rosters, and calls a newcomer unknown until it notices (bug 1736). `unknown_member` from a gateway is therefore only its word, and the SDK treats it as not final.
 
 **Tests.** `TestAGatewayThatLacksTheRosterInForceCallsNobodyUnknown` and `TestAGatewayWithoutItsRostersFileCallsNobodyUnknown`.
