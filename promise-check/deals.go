@@ -283,7 +283,11 @@ func (m *market) inbox(e event, asker member) {
 			if err != nil {
 				return err
 			}
-			e.Items = append(e.Items, inboxItem(it))
+			if it.Amended {
+				e.Again = append(e.Again, inboxItem(it))
+			} else {
+				e.Items = append(e.Items, inboxItem(it))
+			}
 		}
 		return nil
 	})

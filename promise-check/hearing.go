@@ -71,6 +71,19 @@ func (h *history) judgeNews(e *event) {
 	}
 }
 
+// takesEffectAt reports whether an amended item's place is the position that made its void or its adjustment whole.
+func (h *history) takesEffectAt(it item) bool {
+	draft := h.drafts[it.ID]
+	if draft == nil || draft.Claim == nil || h.debts[draft.Claim.Deal] == nil || it.AmendedAt == 0 {
+		return false
+	}
+	d := h.debts[draft.Claim.Deal]
+	if a := d.adjustments[revision{draft.Claim.Revision, draft.Claim.AdjustedWh}]; it.Kind == "adjust" {
+		return a != nil && a.whole == it.AmendedAt
+	}
+	return it.Kind == "void" && it.EndedBy == it.AmendedAt && d.ended == it.AmendedAt
+}
+
 // judgeEnding notes what an item says about the end of a deal, which must be true.
 func (h *history) judgeEnding(w *hearing, e *event, it item) {
 	ending := it.EndedBy
@@ -78,7 +91,8 @@ func (h *history) judgeEnding(w *hearing, e *event, it item) {
 		ending = it.Position
 	}
 	if it.Amended {
-		h.hold(it.Kind == "void" && e.From < ending && ending <= e.Position, "P61 P63", "a void comes again only at the position that makes it whole", e, "position", it.Position)
+		inPlace := e.From < it.AmendedAt && it.AmendedAt <= e.Position
+		h.hold(inPlace && h.takesEffectAt(it), "P61 P63", "a void or an adjustment comes again only at the position that makes it whole", e, "position", it.Position)
 	}
 	if ending == 0 {
 		return
