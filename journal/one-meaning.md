@@ -38,6 +38,15 @@ Both now pass 20,000 and 6,000 seeds, of which the repository runs 600 and 200.
 Three samples were also rewritten in 198 ways by a tool that imitates people and spreadsheets. 140 gave the same readings, and two more did with the last marked as possibly cut. 53 were refused with their cause:
 their names or numbers had been destroyed, or Wh had one mark of thousands. In the last three a name had gained a full stop, which the roster then refuses.
 
+## What a second tester found
+
+The first version erred both ways (bugs 1575 to 1581). The wrong guess was that a line can be judged by its own shape: `Account,54321,Meter,987` has a spreadsheet's day and a number. The random test had missed that because its titles were few and tame.
+It now writes each sample a second time with a harder title and column, and has slips in which the file contradicts the way it is read.
+
+Two inputs that `TestAnUnquotedCommaNeverCutsAReadingShort` once had to take are now refused, and rightly. Under `delivered_kwh,note`, the rows `1,85` and `2,` are also what a person gets who types 1.85 with a comma and leaves out the empty note,
+which is how a reading was cut in 0.4.0. The rows `1,85` and `2,7` with a total of 3 are also 1.85 and 2.7, after a spreadsheet has split them and summed the column. Each has two meanings, and `TestWhatOnlyLooksLikeASlipIsTakenOnceConfirmed` takes both, unchanged, with `--confirm columns`.
+A third input, with semicolons and a short last row, had been changed without need, and is back.
+
 ## Speed
 
 A day of quarters for 10,000 members has 960,000 rows. `BenchmarkParse` ran alternately on three shared cores:
@@ -61,12 +70,12 @@ A cancellation, a void or a late deal changes the shares of the seller's other d
 | A new field in the adjustment, for the span of its readings | An office of 0.4.0 would refuse such a trade. |
 | The office compares positions, and the reason names the span (chosen) | No format changes, and the parties can read the span too. |
 
-The span matters because a daily reading is shared among deals that do not overlap. It is written only if it differs from the delivery, so most reasons are as before. An adjustment of 0.4.0 is taken to span its own delivery.
+The span matters because a daily reading is shared among deals that do not overlap. It is written only if it differs from the delivery, so most reasons are as before. An adjustment of 0.4.0 is taken to span its own delivery, until its readings are applied again.
 
 Only a new closing fails. One that is named always repeats, which is also the way out if the readings are lost. Corrections that lead to a named closing say so on standard error, since that closing is already made.
 With 100,000 deals and 10,000 adjustments on SQLite, the call took 0.76 to 0.89 s, and the statement 0.17 to 0.19 s. It grows with the period's changes, and with the deals since its first adjustment.
 
-Three cases are not seen. A run that lowers nothing saves nothing, so a deal that follows it is just a deal whose readings have not been applied; a mark for every run would end "a repeat saves nothing".
+Three cases are not seen. A run that lowers nothing saves nothing, so a deal that follows it is just a deal whose readings have not been applied ([1582](bugs/1582-a-run-that-lowers-nothing-leaves-no-trace.md)); a mark for every run would end "a repeat saves nothing".
 A written-off trade that is recovered keeps its early position. And the books of a ledger that has ended are not checked, since nobody can adjust them.
 
 ## The sham deal
@@ -83,4 +92,4 @@ A seller that regrets a deal can sell an accomplice more for the same time, and 
 No rule can succeed. Let the seller make many deals with the true one's terms, some before it and some after, each with another accomplice. The ledger and the meter then show exactly what they would if all the buyers were true,
 or if any other one were the only true one. A rule sees only those, and has one reading to share, so some buyer gets at most an equal part, and that one may be the true one. Only a person can know more, and has `deal void` for that.
 
-What can be had is that the blatant case does not pass in silence. A deal that the meter covers by itself is not lowered to under a hundredth without `--confirm oversold`. A tenth was rejected, without data, because a failed inverter and deals of unequal size could well reach it.
+What can be had is that the blatant case does not pass in silence. A deal is not lowered to under a hundredth of what it would get alone without `--confirm oversold`. A tenth was rejected, without data, because a failed inverter and deals of unequal size could well reach it.

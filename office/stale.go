@@ -11,6 +11,7 @@ import (
 )
 
 // A StaleShare is a deal that was adjusted to its share of some readings, before its seller made or ended another deal for that time.
+// A deal that came after such an adjustment, and has had none itself, is one too.
 // Its amount may be wrong until `sealed deal adjust` is given those readings again.
 type StaleShare struct {
 	Position uint64    `json:"position"` // of the trade that accepted the deal, as in a Share
@@ -25,8 +26,17 @@ type StaleShare struct {
 
 // StaleShares returns those of a period's deals at its closing, by position, and fails as Statement does. The period must name no member.
 // An office of release 0.4.0 cannot tell, and the error then matches errors.ErrUnsupported.
-func (c *Client) StaleShares(ctx context.Context, p Period) (stale []StaleShare, _ error) {
-	_, err := callPeriod(ctx, c, officeapi.StalePath, p, func(s *StaleShare) error {
+func (c *Client) StaleShares(ctx context.Context, p Period) ([]StaleShare, error) {
+	return c.shares(ctx, officeapi.StalePath, p)
+}
+
+// MeteredShares is like StaleShares, but returns every deal whose amount follows from readings, with the span that its reason names.
+func (c *Client) MeteredShares(ctx context.Context, p Period) ([]StaleShare, error) {
+	return c.shares(ctx, officeapi.MeteredPath, p)
+}
+
+func (c *Client) shares(ctx context.Context, path string, p Period) (stale []StaleShare, _ error) {
+	_, err := callPeriod(ctx, c, path, p, func(s *StaleShare) error {
 		stale = append(stale, *s)
 		return checkNames(s.Seller)
 	})

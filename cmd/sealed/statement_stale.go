@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/office"
 )
 
@@ -34,8 +33,11 @@ func (c *statementCommand) unlessStale(print printer) printer {
 		periods, asOf, without := []office.Period{p}, s.AsOf, s.Without
 		asItIs := fmt.Sprintf("--as-of %d --without %s", asOf, without)
 		if c.Corrections {
-			periods, asOf, without = slices.Collect(maps.Values(noted.months)), s.Through, s.StillWithout
+			asOf, without = s.Through, s.StillWithout
 			asItIs = fmt.Sprintf("--through %d --still-without %s", asOf, without)
+		}
+		if c.ofManyMonths() {
+			periods = slices.Collect(maps.Values(noted.months))
 		}
 		var stale []office.StaleShare
 		for i := 0; err == nil && i < len(periods); i++ {
@@ -75,7 +77,7 @@ func describeStale(stale []office.StaleShare, zone *time.Location) string {
 	return "a later deal, cancellation or void has made some shares of a reading stale; run `sealed deal adjust` again with the readings of " + strings.Join(sellers, ", of ")
 }
 
-// A monthNoter notes the months in which corrections add or end a deal.
+// A monthNoter notes the months that corrections touch. An adjustment counts too, since it may be all that shows of a deal that came and went.
 type monthNoter struct {
 	biller
 	months map[int64]office.Period // by their starts
@@ -84,9 +86,7 @@ type monthNoter struct {
 func (n *monthNoter) Review(ctx context.Context, p office.Period, each func(*office.Correction) error) (*office.Summary, error) {
 	return n.biller.Review(ctx, p, func(k *office.Correction) error {
 		for month := range monthsOf(k, p) {
-			if k.Kind != deal.KindAdjust {
-				n.months[month.From.Unix()] = month
-			}
+			n.months[month.From.Unix()] = month
 		}
 		return each(k)
 	})

@@ -9,6 +9,9 @@ import (
 // StalePath is the call for the deals whose shares of a reading are out of date.
 const StalePath = "/v1/stale"
 
+// MeteredPath is the call for all the deals whose amounts follow from readings.
+const MeteredPath = "/v1/metered"
+
 // meteredBy begins the reason of an adjustment that follows from a meter's readings.
 const meteredBy = "By the seller's meter"
 

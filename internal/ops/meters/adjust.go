@@ -47,11 +47,11 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 	var failures []error
 	failed := make(map[deal.ID]bool)
 	for pass := 0; ; pass++ {
-		sales, err := a.list(ctx, readings)
+		findings, err := a.find(ctx, readings)
 		if err != nil {
 			return report, errors.Join(append(failures, err)...)
 		}
-		s, err := sortOut(Plan(readings, sales), readings, a.Confirmed)
+		s, err := sortOut(findings, readings, a.Confirmed)
 		if err != nil {
 			return report, err
 		}
@@ -104,8 +104,9 @@ func (a *Adjuster) checkNames(ctx context.Context, readings Readings) error {
 	return nil
 }
 
-// list returns the deals that stand, and that deliver within the readings' span.
-func (a *Adjuster) list(ctx context.Context, readings Readings) (sales []Sale, _ error) {
+// find holds the readings against the deals that stand, and that deliver within their span.
+func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, error) {
+	var sales []Sale
 	p := office.Period{Without: a.Without}
 	p.From, p.To = readings.Span()
 	if p.To.Sub(p.From) > deal.MaxDelivery {
@@ -123,17 +124,33 @@ func (a *Adjuster) list(ctx context.Context, readings Readings) (sales []Sale, _
 		return nil
 	})
 	if err != nil {
-		return sales, err
+		return nil, err
 	}
 	p.AsOf, p.Without = summary.AsOf, summary.Without
+	findings := Plan(readings, sales)
 	stale, err := a.Office.StaleShares(ctx, p)
+	var recorded []office.StaleShare
+	if err == nil && slices.ContainsFunc(findings, func(f Finding) bool { return f.Revision > 0 && f.read != f.delivery() }) {
+		recorded, err = a.Office.MeteredShares(ctx, p)
+	}
 	if errors.Is(err, errors.ErrUnsupported) { // then no statement fails for them either
 		err = nil
 	}
-	for i := range sales {
-		_, sales[i].IsStale = slices.BinarySearchFunc(stale, sales[i].Position, func(s office.StaleShare, position uint64) int { return cmp.Compare(s.Position, position) })
+	markStale(findings, stale, recorded)
+	return findings, err
+}
+
+// markStale also marks a share whose reason names too short a span, as those of release 0.4.0 do, since the office would miss its rivals.
+// Both lists are by position.
+func markStale(findings []Finding, stale, recorded []office.StaleShare) {
+	byPosition := func(s office.StaleShare, position uint64) int { return cmp.Compare(s.Position, position) }
+	for i := range findings {
+		f := &findings[i]
+		_, f.IsStale = slices.BinarySearchFunc(stale, f.Position, byPosition)
+		if k, isMetered := slices.BinarySearchFunc(recorded, f.Position, byPosition); isMetered {
+			f.IsStale = f.IsStale || f.read.Start < recorded[k].From.Unix() || f.read.End > recorded[k].To.Unix()
+		}
 	}
-	return sales, err
 }
 
 // adjust reads the deal's terms from the ledger, since the adjustment must carry them. That also checks the office's word.

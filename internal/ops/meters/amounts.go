@@ -150,8 +150,8 @@ func (t *table) findMark(rows []*row) (DecimalMark, error) {
 	switch {
 	case own.misfit != nil:
 		return "", own.misfit.errorf("%s", whyNoNumber(own.misfit.cell(t.energy), mark))
-	case own.asGrouped != nil && own.asFraction != nil && t.unit == kilowattHours && !(own.groups && isGiven):
-		return "", own.asGrouped.errorf("%q has another mark than %q on line %d, and would be read as thousands; write it with a decimal %s, or with no mark",
+	case own.asGrouped != nil && own.asFraction != nil && t.unit == kilowattHours && !(isGiven && (own.groups || t.confirms(Columns))):
+		return "", own.asGrouped.errorf("%q has another mark than %q on line %d, and would be read as thousands; write it with a decimal %s, or with no mark, or give --decimal %[4]s and --confirm columns",
 			own.asGrouped.cell(t.energy), own.asFraction.cell(t.energy), own.asFraction.line, mark)
 	case isGiven || own.groups:
 	case own.asGrouped != nil:

@@ -98,6 +98,52 @@ func newSample(seed uint64) *sample {
 	return s
 }
 
+// soundTitles and soundColumns say nothing against any readings.
+var (
+	soundTitles = []string{"Meter readings, June 1, 2027||", "Exported|June 2, 2027|", "Exported|2027-06-02|08:15", "Date|2027-06-02|Account|123456", "Account|54321|Meter|987",
+		"Meter readings|Week 22|2027", "12, Rue Victor Hugo, 75001, Paris||", "Kundennummer|4711|Datum|02.06.2027", "Printed 2027-07-01 08:00 UTC", "Price per kWh|0.08"}
+	soundColumns = [][2]string{{"Feed-in tariff (EUR/kWh)", "EUR 0.08"}, {"export_price_per_kwh", "EUR 0.08"}, {"received", "2027-06-02 08:00"}, {"exported", "yes"}, {"type", "Import/export meter"}}
+)
+
+// addTitle is given cells with bars between them.
+func (s *sample) addTitle(cells string) {
+	title := strings.Split(cells, "|")
+	for i, cell := range title {
+		if strings.Contains(cell, s.separator) {
+			title[i] = `"` + cell + `"`
+		}
+	}
+	s.lines = slices.Insert(s.lines, 0, strings.Join(title, s.separator))
+	for i := range s.rows {
+		s.rows[i]++
+	}
+}
+
+func (s *sample) addColumn(name, cell string) {
+	s.lines[s.rows[0]-1] += s.separator + name
+	for _, at := range s.rows {
+		s.lines[at] += s.separator + cell
+	}
+}
+
+// stateOtherwise has the file contradict the way in which it is read, so that only a refusal is right.
+func (s *sample) stateOtherwise() string {
+	other := map[bool]string{false: "kWh", true: "Wh"}[s.isKWh]
+	titles := []string{"Energy (" + other + ")", "All values are " + other, "Direction|Grid import", "Interval: 5 min", "5-minute values"}
+	columns := [][2]string{{"type", "Electric usage"}, {"direction", "Grid import"}, {"duration", "00:05:00"}, {"duration", "0.5 h"}}
+	if _, err := Parse([]byte(s.file()), Format{Interval: s.format.Interval, Dates: s.format.Dates, Decimal: s.format.Decimal}); err != nil && strings.Contains(err.Error(), "has no offset") {
+		titles = append(titles, "All times in UTC+5", "Time zone|Asia/Tokyo", "Time zone|+05:00")
+		columns = append(columns, [2]string{"offset", "+05:00"})
+	}
+	if column := pick(s, columns...); s.IntN(2) == 0 {
+		s.addColumn(column[0], column[1])
+	} else {
+		s.addTitle(pick(s, titles...))
+	}
+	s.truth = nil
+	return s.file()
+}
+
 func (s *sample) file() string {
 	return pick(s, "", "\ufeff") + strings.ReplaceAll(strings.Join(s.lines, "\n")+"\n", "\n", pick(s, "\n", "\r\n", "\r"))
 }
@@ -107,6 +153,18 @@ var slips = map[string]func(s *sample, r Reading, at int) string{
 	"sorted with the header": func(s *sample, _ Reading, at int) string {
 		line := s.lines[at]
 		s.lines = slices.Insert(slices.Delete(s.lines, at, at+1), 0, line)
+		return s.file()
+	},
+	"a statement to the contrary": func(s *sample, _ Reading, _ int) string { return s.stateOtherwise() },
+	"a total in another unit": func(s *sample, _ Reading, _ int) string {
+		var sum int64
+		for _, r := range s.inOrder() {
+			sum += r.Wh
+		}
+		s.lines = append(s.lines, s.line(map[string]string{"member": "Total", "energy": s.energy(sum) + map[bool]string{false: " kWh", true: " Wh"}[s.isKWh]}))
+		if sum > 100 && !s.isKWh { // kWh with three decimals are also Wh with thousands
+			s.truth = nil
+		}
 		return s.file()
 	},
 	"a stray quote": func(s *sample, _ Reading, at int) string {
@@ -199,11 +257,34 @@ func (s *sample) isTrue(got Readings) bool {
 func TestEveryDialectGivesTheTruth(t *testing.T) {
 	for seed := range uint64(600) {
 		s := newSample(seed)
-		file := s.file()
-		got, err := Parse([]byte(file), s.format)
-		asks := err != nil && (strings.Contains(err.Error(), "say which with --dates") || strings.Contains(err.Error(), "say which with --decimal"))
-		if !(err == nil && s.isTrue(got) || asks && s.isOpen) {
-			t.Fatalf("seed %d, %+v:\n%q\ngives %s, %v", seed, s.format, file, summary(got), err)
+		plain := s.file()
+		column := pick(s, soundColumns...)
+		s.addColumn(column[0], column[1])
+		s.addTitle(pick(s, pick(s, soundTitles...), pick(s, soundTitles...), "All times in "+s.format.Zone.String()))
+		for _, file := range []string{plain, s.file()} {
+			got, err := Parse([]byte(file), s.format)
+			asks := err != nil && (strings.Contains(err.Error(), "say which with --dates") || strings.Contains(err.Error(), "say which with --decimal"))
+			if !(err == nil && s.isTrue(got) || asks && s.isOpen) {
+				t.Fatalf("seed %d, %+v:\n%q\ngives %s, %v", seed, s.format, file, summary(got), err)
+			}
+		}
+	}
+}
+
+// Each member joins at some time of a month, and every row names the month's last day as its end.
+func TestAnEndDayMeansTheSameInEveryRow(t *testing.T) {
+	for seed := range uint64(200) {
+		s := &sample{Rand: rand.New(rand.NewPCG(seed, 2)), truth: make(Readings)}
+		first := time.Date(2027, time.Month(4+s.IntN(6)), 1, 0, 0, 0, 0, berlin)
+		next, layout := first.AddDate(0, 1, 0), pick(s, time.DateOnly, "2006-01-02 15:04")
+		file := "member,start,end,delivered_wh\n"
+		for _, name := range []string{"elm", "oak", "yew"} {
+			start := pick(s, first, first.AddDate(0, 0, s.IntN(30)).Add(time.Duration(s.IntN(2)*14)*time.Hour))
+			s.truth[name] = []Reading{{Start: start, End: next, Wh: 1}}
+			file += fmt.Sprintf("%s,%s,%s,1\n", name, start.Format("2006-01-02 15:04"), next.AddDate(0, 0, -1).Format(layout))
+		}
+		if got, err := Parse([]byte(file), Format{Zone: berlin, EndDay: Included}); err != nil || !s.isTrue(got) {
+			t.Fatalf("%q gives %s, %v", file, summary(got), err)
 		}
 	}
 }

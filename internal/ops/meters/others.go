@@ -1,9 +1,11 @@
 package meters
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -17,10 +19,9 @@ var (
 	zoneColumns      = []string{"timezone", "tz", "utcoffset", "zeitzone"}
 	lengthColumns    = []string{"interval", "duration", "minutes", "intervalminutes", "durationminutes", "intervallength", "resolution"}
 	endColumns       = []string{"to", "until", "stop", "endtime", "enddate", "intervalend", "periodend", "bis", "ende"}
-	directionColumns = []string{"direction", "flow", "flowdirection", "register", "channel", "type", "richtung"}
+	directionColumns = []string{"direction", "flow", "flowdirection", "register", "channel", "type", "readingtype", "measurement", "richtung"}
 
-	units       = []string{"wh", "kwh", "mwh", "gwh", "kw", "mw", "varh", "kvarh", "kvah"}
-	consumption = []string{"import", "imported", "consumption", "consumed", "usage", "bezug", "verbrauch"}
+	units = []string{"wh", "kwh", "mwh", "gwh", "kw", "mw", "varh", "kvarh", "kvah"}
 )
 
 // checkOthers refuses a row in which a column that is not read contradicts those that are.
@@ -29,10 +30,10 @@ func (t *table) checkOthers() error {
 		return nil
 	}
 	for column, name := range t.names {
-		agrees := t.checkFor(name)
-		if agrees == nil || t.isRead(column) {
+		if t.isRead(column) {
 			continue
 		}
+		agrees := t.checkFor(name)
 		for i := range t.rows {
 			if r := &t.rows[i]; r.cell(column) != "" && !agrees(r, r.cell(column)) {
 				return r.errorf("its %s is %q, but it reads as %d Wh fed in from %s to %s; correct the header, --zone or --interval, or give --confirm columns",
@@ -45,35 +46,50 @@ func (t *table) checkOthers() error {
 			return err
 		}
 	}
-	return nil
+	return t.checkStatements()
 }
 
-// checkFor returns the test that the cells of a column must pass, if there is one.
+// checkFor returns the test that the cells of a column must pass.
 func (t *table) checkFor(name string) func(r *row, cell string) bool {
 	switch {
 	case slices.Contains(unitColumns, name):
 		return func(_ *row, cell string) bool {
+			if first, _, _ := strings.Cut(cell, " "); slices.Contains(units, letters(first)) && len(first) < len(cell) { // as in "kWh (net)"
+				return unit(letters(first)) == t.unit
+			}
 			return !spelledUnits.MatchString(letters(cell)) || strings.HasPrefix(letters(cell), map[unit]string{wattHours: "watth", kilowattHours: "kilowatth"}[t.unit])
 		}
 	case slices.Contains(directionColumns, name):
-		return func(_ *row, cell string) bool { return !slices.Contains(consumption, letters(cell)) }
+		return func(_ *row, cell string) bool { return !isConsumption(cell) }
 	case slices.Contains(zoneColumns, name):
-		return t.isZoneOf
-	case name == "zone": // or else it is one of the grid or of a tariff
+		return func(r *row, cell string) bool {
+			return t.isZoneOf(r, cell) || strings.EqualFold(cell, "local") || t.isSeasonOfZone(r, cell)
+		}
+	case name == "zone" || name == "offset": // or else it is one of the grid, of a tariff or of a meter
 		return func(r *row, cell string) bool { return !zoneShape.MatchString(cell) || t.isZoneOf(r, cell) }
 	case slices.Contains(lengthColumns, name):
 		return func(r *row, cell string) bool { return isLengthOf(r, name, cell) }
 	case slices.Contains(endColumns, name) && !t.hasEnd():
 		return isEndOf
 	}
-	return nil
+	return func(r *row, cell string) bool { return cell != "UTC" && cell != "GMT" || t.isZoneOf(r, cell) }
+}
+
+var (
+	consumption = regexp.MustCompile(`(?i)import|consum|usage|\bused\b|from.?(the )?grid|bezug|verbrauch`)
+	production  = regexp.MustCompile(`(?i)export|f(ee|e)d.?in|generat|produc|inject|to.?(the )?grid|einspeis`)
+)
+
+// isConsumption passes a cell that names both flows, as the type of a meter does.
+func isConsumption(cell string) bool {
+	return consumption.MatchString(cell) && !production.MatchString(cell)
 }
 
 var (
 	// spelledUnits are those that checkUnits does not look for in every column.
 	spelledUnits = regexp.MustCompile(`^w$|watt`)
 	// statedUnit finds a unit in a title or a remark.
-	statedUnit = regexp.MustCompile(`(?i)\b(?:units?|einheit|in)\W+([kmg]?wh|[km]w)\b`)
+	statedUnit = regexp.MustCompile(`(?i)\b(?:units?|einheit|in|are)\W+([kmg]?wh|[km]w)\b|(?:^|[(\[]|[a-z:] )([kmg]?wh)\b`)
 )
 
 var zoneShape = regexp.MustCompile(`^(UTC|GMT|[A-Z]{1,3}T$|[A-Z][a-z]+/[A-Z]|[-+]\d\d:)`)
@@ -89,21 +105,39 @@ func (t *table) isZoneOf(r *row, cell string) bool {
 		offset%secondsInHour == 0 && !strings.ContainsFunc(stated, unicode.IsLetter) && integer(stated) == int64(offset/secondsInHour) && len(stated) <= len("+02")
 }
 
-var lengthForm = regexp.MustCompile(`^(?:pt)?(\d+)(s|sec|seconds|m|min|mins|minutes|h|hour|hours)?$`)
+var (
+	lengthForm  = regexp.MustCompile(`^(?:pt?)?(\d+(?:\.\d+)?)(s|secs?|seconds?|m|mins?|minute[sn]?|h|hrs?|hours?|d|days?)?$`)
+	elapsedForm = regexp.MustCompile(`^(\d{1,3}):(\d\d)(?::(\d\d))?$`)
+	lengthMarks = strings.NewReplacer(" ", "", "-", "", ",", ".")
+	lengthWords = strings.NewReplacer("quarterhourly", "15m", "halfhourly", "30m", "hourly", "1h", "daily", "1d")
+)
 
-// isLengthOf passes a bare number under the name interval, which may count the day's intervals.
+// compact brings a length into lengthForm.
+func compact(cell string) string {
+	return lengthWords.Replace(lengthMarks.Replace(strings.ToLower(cell)))
+}
+
+// isLengthOf fails a figure that it cannot read. But a column named interval may also count the day's intervals, or give their times.
 func isLengthOf(r *row, column, cell string) bool {
-	parts := lengthForm.FindStringSubmatch(strings.ToLower(strings.ReplaceAll(cell, " ", "")))
-	if parts == nil || parts[2] == "" && column == "interval" {
-		return true
+	length := r.End.Sub(r.Start)
+	fits := func(stated time.Duration) bool {
+		return stated == length || stated >= 24*time.Hour && (stated-length).Abs() <= time.Hour
 	}
-	for name, each := range map[string]time.Duration{"s": time.Second, "m": time.Minute, "h": time.Hour} {
-		stated := time.Duration(integer(parts[1])) * each
-		if (parts[2] == "" || parts[2][:1] == name) && (stated == r.End.Sub(r.Start) || stated >= 24*time.Hour && (stated-r.End.Sub(r.Start)).Abs() <= time.Hour) {
+	if parts := elapsedForm.FindStringSubmatch(cell); parts != nil {
+		seconds := integer(parts[1])*secondsInHour + integer(parts[2])*60 + integer(parts[3])
+		return fits(time.Duration(seconds)*time.Second) || column == "interval" && (seconds == r.from.sinceMidnight() || isEndOf(r, cell))
+	}
+	parts := lengthForm.FindStringSubmatch(compact(cell))
+	if parts == nil || parts[2] == "" && column == "interval" {
+		return column == "interval" || !hasDigit(cell) || length >= 28*24*time.Hour // months have no one length
+	}
+	count, _ := strconv.ParseFloat(parts[1], 64)
+	for name, each := range map[string]time.Duration{"s": time.Second, "m": time.Minute, "h": time.Hour, "d": 24 * time.Hour} {
+		if (parts[2] == "" || parts[2][:1] == name) && fits(time.Duration(count*float64(each))) {
 			return true
 		}
 	}
-	return false
+	return strings.EqualFold(cell, "P1M") && length >= 28*24*time.Hour
 }
 
 var clockForm = regexp.MustCompile(`(?i)(?:^|[T ])(\d{1,2}):(\d\d)(?::(\d\d))? ?(?:([ap])m)?`)
@@ -122,8 +156,9 @@ func isEndOf(r *row, cell string) bool {
 // checkUnits refuses a record in which a cell is another unit than the energy's, unless that cell is plainly about another column.
 func (t *table) checkUnits(r *record, isReading bool) error {
 	for column, cell := range r.cells {
-		if !isReading && statedUnit.MatchString(cell) {
-			cell = statedUnit.FindStringSubmatch(cell)[1]
+		if !isReading && statedUnit.MatchString(cell) && !priceName.MatchString(cell) {
+			found := statedUnit.FindStringSubmatch(cell)
+			cell = found[1] + found[2]
 		}
 		if len(cell) > len("[kvarh]") || isReading && t.isRead(column) || t.confirms(Columns) {
 			continue
@@ -240,9 +275,10 @@ func (a tally) minus(b tally) tally { return tally{a.wh - b.wh, a.rows - b.rows}
 func (t *table) isAnyOf(cell string, sums []tally) bool {
 	for _, mark := range []DecimalMark{Point, Comma} {
 		n, ok := parseNumber(cell, mark)
-		lastDigit := math.Pow10(n.scale(t.unit) - len(n.fraction))
+		u := cmp.Or(unit(n.unit), t.unit)
+		lastDigit := math.Pow10(n.scale(u) - len(n.fraction))
 		matches := func(s tally) bool {
-			return s.rows > 0 && math.Abs(n.wh(t.unit)-float64(s.wh)) <= lastDigit/2+float64(s.rows)*t.rounding
+			return s.rows > 0 && math.Abs(n.wh(u)-float64(s.wh)) <= lastDigit/2+float64(s.rows)*t.rounding
 		}
 		if ok && slices.ContainsFunc(sums, matches) {
 			return true

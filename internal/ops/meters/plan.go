@@ -22,7 +22,7 @@ type Sale struct {
 	SignedWh      int64
 	BilledWh      int64  // its amount in force
 	Revision      uint64 // of the adjustment that set that, or zero
-	IsStale       bool   // since then its seller's other deals have changed, or half of another adjustment was saved
+	IsStale       bool   // it needs a new adjustment whatever its amount: see office.StaleShare
 }
 
 // before returns the signed Wh that are due before a time, by the rule that statements use.
@@ -65,14 +65,16 @@ func (f *Finding) HasReadings() bool { return f.metered > 0 }
 // Whole reports whether the readings cover all of the delivery.
 func (f *Finding) Whole() bool { return f.metered == f.End.Sub(f.Start) }
 
-// crowdedOutBy is how many times over a seller must have sold what it fed in, before a deal that its meter covers waits for a person.
+// crowdedOutBy is how many times over a seller must have sold what it fed in, before a deal that its meter serves waits for a person.
 // A cloud does not do that, and a sham deal does. No limit rules such deals out: see journal/one-meaning.md.
 const crowdedOutBy = 100
 
-// isCrowdedOut reports whether the meter shows all of the sale, and the seller's other deals leave it almost nothing.
+// isCrowdedOut reports whether the seller's other deals leave the sale almost nothing of what it would get alone.
 func (f *Finding) isCrowdedOut() bool {
-	return f.aloneShortWh == 0 && f.SignedWh >= crowdedOutBy && f.DeliveredWh()*crowdedOutBy < f.SignedWh
+	return f.aloneWh() >= crowdedOutBy && f.DeliveredWh()*crowdedOutBy < f.aloneWh()
 }
+
+func (f *Finding) aloneWh() int64 { return f.SignedWh - f.aloneShortWh }
 
 // A claim is one sale's part of a reading.
 type claim struct {

@@ -8,6 +8,7 @@
 //
 //   - records.go cuts the text into records, so that no quote can hide a line.
 //   - table.go shows each record to be the header, a reading, a total that adds up, or something that cannot be a reading.
+//   - titles.go holds what stands around the readings against them.
 //   - slips.go finds the rows that may have been cut short, or whose cells may be in other columns.
 //   - amounts.go and dates.go read each column in the one way that fits all of its cells.
 //   - times.go turns what the clocks showed into instants.
@@ -137,7 +138,7 @@ func (t *table) readings() (Readings, error) {
 			switch {
 			case !r.Start.Before(before.End):
 				kept = append(kept, r.Reading)
-			case !slices.Equal(before.cells, r.cells):
+			case !t.isRepeat(before, r):
 				return nil, fmt.Errorf("lines %d and %d both give %s a reading for %s; keep one, or give their sum if the member has two meters",
 					before.line, r.line, r.name, r.Start.Format(time.RFC3339))
 			case !t.confirms(Repeats):
@@ -147,6 +148,16 @@ func (t *table) readings() (Readings, error) {
 		all[own[0].name] = kept
 	}
 	return all, nil
+}
+
+// isRepeat reports whether two rows give the same reading, however they spell it, and agree in every other column.
+func (t *table) isRepeat(a, b *row) bool {
+	for column := range max(len(a.cells), len(b.cells)) {
+		if !t.isRead(column) && a.cell(column) != b.cell(column) {
+			return false
+		}
+	}
+	return a.Start.Equal(b.Start) && a.End.Equal(b.End) && a.Wh == b.Wh
 }
 
 // Members returns those that have readings, by the line of the earliest.

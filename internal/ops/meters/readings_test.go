@@ -49,6 +49,7 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 		"Finnish":      "Z\xe4hler\nmember;start;delivered_wh\n007;1.6.2027 12.00;600\nelm;2027.06.13 13:45;1\xa0255\n;;1\xa0855\n",
 		"subtotals":    "member,start,delivered_wh\n007,01-06-27 12:00,600\n007 Total,,600\nelm,13-06-27 13:45,1255\nelm Ergebnis,,1255\nTotaal,,1855\nAverage,,927.5\n",
 		"two flows":    "Member,Start,Delivered (kWh),Fed in (kWh),Time zone\n007,2027-06-01 12:00,0.02,0.6,CEST\nelm,2027-06-13 13:45,0,1.255,Europe/Berlin\n",
+		"total above":  "Summe;01.06.2027;1855\nmember;start;delivered_wh;timezone\n007;2027-06-01 12:00;600;CET\nelm;2027-06-13 13:45;1255;local\nTotal;;#WERT!\n",
 		"last seconds": "member,start,end,delivered_wh\n007,2027-06-01 12:00,2027-06-01 12:14:59,600\nelm,2027-06-13 13:45,2027-06-13 13:59:59,1255\n",
 	} {
 		decimal := map[string]DecimalMark{"American": Point, "grouped": Comma}[name] // their Wh could have three decimals
@@ -87,6 +88,7 @@ func TestAFileThatCouldBeMisreadIsRefusedWithItsCure(t *testing.T) {
 		header + noon + "5\noak;2027-06-01 12:00;5\n":                  "not in the header's columns",
 		"Unit: kWh\n" + header + noon + "5":                            `the unit "kWh"`,
 		"member,start,delivered_wh,unit\n" + noon + "5,kilowatt-hours": "its unit",
+		"member,start,delivered_wh,unit\n" + noon + "5,kWh (net)":      "its unit",
 		header + ",,kWh\n" + noon + "5":                                `the unit "kWh"`,
 		header + "elm,2027-06-01 13:00-14:00,5":                        "range",
 		header + "elm,2027-06-01 06:00-07:00,5":                        "range",
@@ -165,9 +167,29 @@ func TestAnUnquotedCommaNeverCutsAReadingShort(t *testing.T) {
 		noted + elm + "1,2 panels down" + oak + "2",
 		noted + elm + "1.0,85," + oak + "2,,",
 		unnamed + elm + "1,checked" + oak + "2,",
-		strings.ReplaceAll(unnamed+elm+"1,85"+oak+"2,", ",", ";"),
+		strings.ReplaceAll(unnamed+elm+"1,85"+oak+"2", ",", ";"),
 	} {
 		if got, err := Parse([]byte(file+"\n"), f); summary(got) != "elm 06-01T12:00 60 1000; oak 06-01T12:00 60 2000" {
+			t.Errorf("%q gives %s, %v", file, summary(got), err)
+		}
+	}
+}
+
+func TestWhatOnlyLooksLikeASlipIsTakenOnceConfirmed(t *testing.T) {
+	const header, noted, elm, oak = "member,start,delivered_kwh\n", "member,start,delivered_kwh,note\n", "elm,2027-06-01 12:00,", "\noak,2027-06-01 12:00,"
+	for file, doubt := range map[string]Doubt{
+		noted + elm + "1,85" + oak + "2,":                                Columns,
+		noted + elm + "1,85" + oak + "2,7\nTotal,,3":                     Columns,
+		header + elm + "1.0" + oak + "2\nyew,2027-06-01 12:00,\"1,250\"": Columns,
+		"Read by,elm,2027-06-02,12\n" + header + elm + "1" + oak + "2":   Columns,
+		header + elm + "1" + oak + "2\nelm,2027-06-01T10:00Z,1.0":        Repeats,
+	} {
+		f := Format{Interval: time.Hour, Zone: berlin, Decimal: Point}
+		if _, err := Parse([]byte(file+"\n"), f); err == nil || !strings.Contains(err.Error(), "--confirm "+string(doubt)) {
+			t.Errorf("%q gives %v", file, err)
+		}
+		f.Confirmed = []Doubt{doubt}
+		if got, err := Parse([]byte(file+"\n"), f); !strings.HasPrefix(summary(got), "elm 06-01T10:00 60 1000; oak 06-01T10:00 60 2000") {
 			t.Errorf("%q gives %s, %v", file, summary(got), err)
 		}
 	}
@@ -208,6 +230,10 @@ func TestADayIsAsLongAsItsZoneMakesIt(t *testing.T) {
 		{ended + "elm,2027-06-01,2027-07-01,1", Format{Zone: berlin}, "elm 05-31T22:00 43200 1"},
 		{ended + "elm,2027-06-01 00:00,2027-06-30 00:00,1", Format{Zone: berlin}, "--end-day"},
 		{ended + "elm,2027-06-07,2027-06-13,1", Format{Zone: berlin}, "--end-day"},
+		{ended + "elm,2027-06-29 14:00,2027-06-30,1", Format{Zone: berlin}, "--end-day"},
+		{ended + "elm,2027-06-29 23:00,2027-06-30,1", Format{Zone: berlin}, "elm 06-29T21:00 60 1"},
+		{ended + "elm,2027-06-29 14:00,2027-06-30,1", Format{Zone: berlin, EndDay: Included}, "elm 06-29T12:00 2040 1"},
+		{ended + "elm,2027-06-29 00:00,2027-06-30 00:00,1", Format{Zone: berlin, EndDay: Included}, "elm 06-28T22:00 2880 1"},
 		{ended + "elm,2027-06-07,2027-06-13,1", Format{Zone: berlin, EndDay: Included}, "elm 06-06T22:00 10080 1"},
 		{ended + "elm,2027-06-07,2027-06-14,1\nelm,2027-06-14,2027-06-21,2", Format{Zone: berlin}, "elm 06-06T22:00 10080 1; elm 06-13T22:00 10080 2"},
 	} {
@@ -289,6 +315,7 @@ func TestWhatTheReadingsCannotSettleIsNamed(t *testing.T) {
 		"a cut number that lowers none":         {sales: []Sale{sale("elm", 15, 900, 500)}, cut: CutInEnergy, want: "1 due, 0 unmetered, 0 unsettled"},
 		"stale at the right amount":             {sales: []Sale{stale}, want: "1 due, 0 unmetered, 0 unsettled"},
 		"beside a sham deal":                    {sales: sham, want: "1 due, 0 unmetered, 1 unsettled"},
+		"a little short, beside a sham deal":    {sales: []Sale{sale("elm", 15, 1001, 1001), sham[1]}, want: "1 due, 0 unmetered, 1 unsettled"},
 		"beside a true one as large":            {sales: sham, confirmed: Oversold, want: "2 due, 0 unmetered, 0 unsettled"},
 	} {
 		readings := Readings{"elm": {{Start: minute(0), End: minute(15), Wh: 1000, Line: 2, Cut: c.cut}}}

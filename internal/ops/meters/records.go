@@ -117,15 +117,18 @@ func hidesReading(cell string) bool {
 	return strings.Contains(cell, "\n") && slices.ContainsFunc(strings.Split(cell, "\n"), mayBeReading)
 }
 
+const monthAndDay = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]* \d{1,2}`
+
 var (
-	timeShape   = regexp.MustCompile(`(?i)^(\d{1,4}[-/.] ?\d{1,2}[-/.] ?\d{1,4}|\d{1,2}[-. ]+[a-z]{3,9}[-. ]+\d{2,4}|[a-z]{3,9} \d{1,2}$|[3-9]\d{4}([.,]\d+)?$)`)
+	commaInDate = regexp.MustCompile(`(?i)\b(` + monthAndDay + `), (\d{4})`)
+	timeShape   = regexp.MustCompile(`(?i)^(\d{1,4}[-/.] ?\d{1,2}[-/.] ?\d{1,4}|\d{1,2}[-. ]+[a-z]{3,9}[-. ]+\d{2,4}|` + monthAndDay + `($|,? \d{4})|[3-9]\d{4}([.,]\d+)?$)`)
 	energyShape = regexp.MustCompile(`(?i)^[-+]?[\d.][\d.'’ \x{fffd}]*(e[-+]?\d+)? ?([km]?wh)?$`)
 	spacedShape = regexp.MustCompile(`(?i)^\S+ +\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}[t ]+\d+:\S+ +[\d.,]+$`)
 )
 
-// piecesOf cuts text wherever any separator or quote would.
+// piecesOf cuts text wherever any separator or quote would, but not within a date such as June 1, 2027.
 func piecesOf(text string) []string {
-	pieces := strings.FieldsFunc(plain(text), func(r rune) bool { return strings.ContainsRune(",;\t|\"\n", r) })
+	pieces := strings.FieldsFunc(commaInDate.ReplaceAllString(plain(text), "$1 $2"), func(r rune) bool { return strings.ContainsRune(",;\t|\"\n", r) })
 	for i := range pieces {
 		pieces[i] = strings.TrimSpace(pieces[i])
 	}

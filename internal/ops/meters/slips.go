@@ -87,7 +87,7 @@ func (t *table) checkAlignment() error {
 		if joined := t.splitNumber(r); joined != "" {
 			return r.errorf("%q may be one number; put it in quotes, or give --confirm columns if it is two cells", joined)
 		}
-		if hasNumbers && len(r.cells) == t.energy+1 {
+		if hasNumbers && len(r.cells) == t.energy+1 && len(r.cells) < len(t.names) {
 			return r.errorf("has fewer cells than other lines, so %q may belong to the column after the energy; give every line as many cells, or give --confirm columns", r.cell(t.energy))
 		}
 	}
@@ -96,7 +96,7 @@ func (t *table) checkAlignment() error {
 
 // isTooWide is for a row that has text in a column with no name. That is harmless only if it cannot have been pushed there.
 func (t *table) isTooWide(r *row) bool {
-	return len(r.cells) > t.width || t.splitNumber(r) != ""
+	return len(r.cells) > len(t.heading.cells) || t.splitNumber(r) != ""
 }
 
 func isNumber(cell string) bool {

@@ -31,8 +31,8 @@ func sortOut(findings []Finding, readings Readings, confirmed []Doubt) (s sortin
 		case f.DeliveredWh() == f.BilledWh && !f.IsStale:
 			s.standing++
 		case f.isCrowdedOut() && !slices.Contains(confirmed, Oversold):
-			s.unsettled = append(s.unsettled, client.ErrMalformed.Errorf("%v keeps its amount: the meter shows all of its %d Wh, but the seller's other deals would leave it %d; "+
-				"void any of them that is a sham and run this again, or give --confirm oversold", &f.Sale, f.SignedWh, f.DeliveredWh()))
+			s.unsettled = append(s.unsettled, client.ErrMalformed.Errorf("%v keeps its amount: the meter shows %d of its %d Wh, but the seller's other deals would leave it %d; "+
+				"void any of them that is a sham and run this again, or give --confirm oversold", &f.Sale, f.aloneWh(), f.SignedWh, f.DeliveredWh()))
 		default:
 			s.due = append(s.due, f)
 		}

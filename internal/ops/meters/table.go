@@ -23,7 +23,8 @@ type table struct {
 	byMember  [][]*row       // the same, for each member
 	places    map[string]int // of each member in byMember
 	totals    []total
-	remarks   []record // the other records below the header that have any digit
+	titles    []record // the records above the header
+	remarks   []record // the other records below the header that have any digit or letter
 	last      record   // of the file, whatever it is
 	rounding  float64  // the most Wh by which a reading may differ from what its meter counted
 }
@@ -41,7 +42,7 @@ type header struct {
 	names                      []string // as letters gives them, without any empty ones at the end
 	member, start, end, energy int      // the places of those columns, or -1
 	unit                       unit
-	width                      int // with the empty names
+	heading                    record
 }
 
 func (h *header) hasEnd() bool { return h.end >= 0 }
@@ -72,7 +73,7 @@ func readTable(file []byte, f Format) (*table, error) {
 	for r, err := range records(content, t.separator) {
 		switch {
 		case r.line < headerLine:
-			err = t.checkTitle(r) // by its whole text, so its quotes do not matter
+			t.titles, err = append(t.titles, r), nil // it is judged by its whole text, so its quotes do not matter
 		case err == nil:
 			err = t.take(r)
 		}
@@ -81,10 +82,15 @@ func readTable(file []byte, f Format) (*table, error) {
 		}
 		t.last = r
 	}
+	for _, r := range t.titles {
+		if err := t.checkTitle(r); err != nil {
+			return nil, err
+		}
+	}
 	if len(t.rows) == 0 {
 		return nil, errors.New("the file has a header, and no readings below it")
 	}
-	return t, nil
+	return t, t.checkFlow()
 }
 
 func (t *table) findHeader(content string) (line int, _ error) {
@@ -117,6 +123,26 @@ func letters(cell string) string {
 // oppositeFlow matches a column beside which "delivered" may be what the grid delivered, as North American and Dutch meters have it.
 var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?$|(received|returned|export|feedin|inject|einspeisung).*wh|wh.*(received|returned)`)
 
+// priceName matches a column of money, which may well name a flow and a unit.
+var priceName = regexp.MustCompile(`(?i)price|preis|cost|(/|per)[ _-]?[km]?wh`)
+
+// checkFlow refuses "delivered" beside the energy of the opposite flow. A name with no unit, such as "received", is that only if it heads numbers.
+func (t *table) checkFlow() error {
+	if !strings.HasPrefix(t.names[t.energy], "delivered") {
+		return nil
+	}
+	for i, name := range t.names {
+		if !oppositeFlow.MatchString(name) || priceName.MatchString(t.heading.cells[i]) {
+			continue
+		}
+		hasAmount := func(r row) bool { return isNumber(r.cell(i)) && !numericForm.MatchString(r.cell(i)) }
+		if strings.Contains(name, "wh") || slices.ContainsFunc(t.rows, hasAmount) {
+			return t.heading.errorf("beside %q, the column %q may be what the member consumed; name the column of what it fed in fed_in_%s", t.heading.cells[i], t.heading.cells[t.energy], t.unit)
+		}
+	}
+	return nil
+}
+
 func headerOf(r record) (h header, _ error) {
 	for _, cell := range r.cells {
 		h.names = append(h.names, letters(cell))
@@ -139,24 +165,12 @@ func headerOf(r record) (h header, _ error) {
 		if h.isRead(i) && slices.Contains(roles[i+1:], role) {
 			return h, r.errorf("two columns give %s; remove one", role)
 		}
-		if flow == "delivered" && oppositeFlow.MatchString(role) {
-			return h, r.errorf("beside %q, the column %q may be what the member consumed; name the column of what it fed in fed_in_%s", r.cells[i], r.cells[h.energy], h.unit)
-		}
 	}
-	h.width = len(h.names)
+	h.heading = r
 	for h.names[len(h.names)-1] == "" {
 		h.names = h.names[:len(h.names)-1]
 	}
 	return h, nil
-}
-
-// checkTitle refuses a record above the header unless it cannot be a reading.
-func (t *table) checkTitle(r record) error {
-	inColumns := hasDigit(r.cell(t.energy)) && timeShape.MatchString(r.cell(t.start)) && committee.CheckName(memberName(r.cell(t.member))) == nil
-	if inColumns && !timeShape.MatchString(r.cell(t.energy)) || mayBeReading(r.text) {
-		return r.errorf("looks like a reading, and is above the header, as when a file is sorted or joined; move the header to the top, or remove the line")
-	}
-	return t.checkUnits(&r, false)
 }
 
 func hasDigit(cell string) bool {
@@ -168,7 +182,7 @@ func (t *table) errNoStart(r record) error {
 }
 
 // footerWords begin the lines that put the day of an export, or a count, where a reading has its start.
-var footerWords = regexp.MustCompile(`^(Exported|Generated|Created|Printed|Period|Date|Rows|Count|Page)$`)
+var footerWords = regexp.MustCompile(`^(Exported|Generated|Created|Printed|Period|Date|Datum|Rows|Count|Page)$`)
 
 // take accounts for the header, or for a record below it.
 func (t *table) take(r record) error {
@@ -191,12 +205,12 @@ func (t *table) take(r record) error {
 	if again, err := headerOf(r); err == nil && slices.Equal(again.names, t.names) {
 		return nil
 	}
-	holdsNothing := letters(energy) == "" || unit(letters(energy)) == t.unit || strings.HasPrefix(energy, "=") && !t.hasNoTotalLabel(r)
+	holdsNothing := letters(energy) == "" || unit(letters(energy)) == t.unit || (strings.HasPrefix(energy, "=") || strings.HasPrefix(energy, "#")) && !t.hasNoTotalLabel(r)
 	isRemark := member == "" && start == ""
 	if !holdsNothing && !isRemark {
 		return r.errorf("is neither a reading nor the first header again; remove it, or give the rows below it in a file of their own if it is another header")
 	}
-	if hasDigit(r.text) {
+	if letters(r.text) != "" {
 		t.remarks = append(t.remarks, r)
 	}
 	return t.checkUnits(&r, false)

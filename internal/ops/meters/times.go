@@ -91,29 +91,26 @@ func (t *table) closeEnds() {
 // closeDays moves the ends that name a day to the end of that day, if that is what the file means by them.
 func (t *table) closeDays() error {
 	var open []*row
-	shown := make(map[EndDay]bool)
+	shown, zerosAreDays := make(map[EndDay]bool), t.zerosAreDays()
 	for _, own := range t.byMember {
 		starts := make(map[int64]bool, len(own))
 		for _, r := range own {
 			starts[r.from.wall] = true
 		}
 		for _, r := range own {
-			if r.from.sinceMidnight() != 0 || r.to.sinceMidnight() != 0 {
-				continue
-			}
 			length := time.Duration(r.to.wall-r.from.wall) * time.Second
-			beginsMonth := func(wall int64) bool { return time.Unix(wall, 0).UTC().Day() == 1 }
-			endsMonth := beginsMonth(r.from.wall) && beginsMonth(r.to.wall+secondsInDay)
-			if !r.to.isDay && !endsMonth { // a spreadsheet may have added 00:00 to a month's last day
+			endsDaysLastPart := r.from.sinceMidnight() != 0 && length > 0 && (length <= time.Hour || length == t.Interval || starts[r.to.wall])
+			namesDay := r.to.isDay || r.endsMonth() || zerosAreDays
+			if r.to.sinceMidnight() != 0 || endsDaysLastPart || !namesDay {
 				continue
 			}
 			open = append(open, r)
 			switch {
-			case length == 0 || t.Interval == length+24*time.Hour:
+			case length <= 0 || t.Interval == length+24*time.Hour:
 				shown[Included] = true
 			case starts[r.to.wall] || t.Interval == length || beginsMonth(r.from.wall) && beginsMonth(r.to.wall):
 				shown[Excluded] = true
-			case endsMonth && r.to.isDay:
+			case r.endsMonth() && r.to.isDay:
 				shown[Included] = true
 			}
 		}
@@ -127,6 +124,21 @@ func (t *table) closeDays() error {
 		}
 	}
 	return nil
+}
+
+func beginsMonth(wall int64) bool {
+	return wall%secondsInDay == 0 && time.Unix(wall, 0).UTC().Day() == 1
+}
+
+// endsMonth reports whether a row goes from the first day of a month to the last of one.
+func (r row) endsMonth() bool { return beginsMonth(r.from.wall) && beginsMonth(r.to.wall+secondsInDay) }
+
+// zerosAreDays reports whether a spreadsheet may have added 00:00 to ends that name a day. It would have done so to all of them.
+func (t *table) zerosAreDays() bool {
+	if slices.ContainsFunc(t.rows, func(r row) bool { return r.to.isDay }) {
+		return false
+	}
+	return t.EndDay != "" && t.rows[0].to.local || slices.ContainsFunc(t.rows, row.endsMonth)
 }
 
 // instants returns the moments that a stamp may stand for, in order. There are none where a zone's clocks skip

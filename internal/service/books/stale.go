@@ -16,11 +16,12 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-// A metered is a deal that stands, and whose amount follows from readings.
+// A metered is an adjustment that follows from readings.
 type metered struct {
 	accepted, adjusted int64 // the positions
 	read               span  // of those readings
 	isLowered, isStale bool
+	isPast             bool // its deal has ended or has another by now, so it shows only that there are such readings
 }
 
 // A rival is a deal that has come or gone.
@@ -32,6 +33,9 @@ type rival struct {
 
 // outdates reports whether a rival for the same time would now give a deal another share than it had at its adjustment.
 func (r rival) outdates(m *metered) bool {
+	if m.isPast {
+		return false
+	}
 	if r.ended == 0 {
 		return r.accepted > m.adjusted
 	}
@@ -45,48 +49,67 @@ type sharing struct {
 	longest  int64                // of those
 	earliest int64                // of their adjustments
 	ended    []rival
-	begun    []office.StaleShare
+	listed   []office.StaleShare // the deals that need an adjustment, though no metered of theirs is stale
+	period   span
+	hasShare map[int64]bool // by the positions of the deals that have any metered
+}
+
+func newSharing(period span) *sharing {
+	return &sharing{ofSeller: make(map[string][]metered), reach: period, earliest: math.MaxInt64, period: period, hasShare: make(map[int64]bool)}
 }
 
 // Stale gives each the deals of a period whose shares of a reading are out of date at its closing. The books must have reached through.
 func (b *Books) Stale(ctx context.Context, p office.Period, through uint64, each func(*office.StaleShare) error) (*office.Summary, error) {
+	return b.shares(ctx, p, through, func(t *tally, s *sharing) error {
+		if err := t.meetRivals(ctx, s); err != nil {
+			return err
+		}
+		return s.emit(s.listed, func(m metered) bool { return m.isStale }, each)
+	})
+}
+
+// Metered is like Stale, but gives each all the deals whose amounts follow from readings.
+func (b *Books) Metered(ctx context.Context, p office.Period, through uint64, each func(*office.StaleShare) error) (*office.Summary, error) {
+	return b.shares(ctx, p, through, func(_ *tally, s *sharing) error {
+		return s.emit(nil, func(m metered) bool { return !m.isPast }, each)
+	})
+}
+
+func (b *Books) shares(ctx context.Context, p office.Period, through uint64, answer func(*tally, *sharing) error) (*office.Summary, error) {
 	if p.Member != "" { // a buyer would learn of its seller's other deals
 		return nil, client.ErrMalformed.Errorf("stale shares are listed for all members together")
 	}
 	return b.tally(ctx, p, through, func(t *tally) error {
-		s := &sharing{ofSeller: make(map[string][]metered), reach: t.period, earliest: math.MaxInt64}
+		s := newSharing(t.period)
 		if err := t.scanChanged(ctx, t.period, s.note); err != nil {
 			return err
 		}
-		if err := t.meetRivals(ctx, s); err != nil {
-			return err
-		}
-		return s.emitStale(each)
+		return answer(t, s)
 	})
 }
 
 // note takes in a deal with those of its changes that count, which are in order.
 func (s *sharing) note(sold *sale, changes []change, counts func(int64) bool) {
 	stood := standingOf(sold, changes, counts)
-	if !stood.stands() {
-		s.noteEnded(sold, changes, counts)
-		return
+	s.noteEnded(sold, changes, counts)
+	if stood.stands() && slices.ContainsFunc(changes, func(c change) bool { return c.kind == string(deal.KindAdjust) && c.revision > stood.revision }) {
+		s.listed = append(s.listed, office.StaleShare{Position: uint64(stood.accepted), Seller: sold.seller, From: utc(sold.start), To: utc(sold.end), Begun: true})
 	}
-	if slices.ContainsFunc(changes, func(c change) bool { return c.kind == string(deal.KindAdjust) && c.revision > stood.revision }) {
-		s.begun = append(s.begun, office.StaleShare{Position: uint64(stood.accepted), Seller: sold.seller, From: utc(sold.start), To: utc(sold.end), Begun: true})
-	}
-	for _, c := range slices.Backward(changes) {
-		if c.kind != string(deal.KindAdjust) || c.revision != stood.revision || c.wh != stood.wh {
+	isPast := !stood.stands()
+	for i, c := range slices.Backward(changes) {
+		isWhole := c.alone != 0 || slices.ContainsFunc(changes[:i], func(first change) bool { return c.completes(&first) })
+		if c.kind != string(deal.KindAdjust) || !isWhole {
 			continue
 		}
+		isInForce := !isPast && c.revision == stood.revision && c.wh == stood.wh
+		isPast = isPast || isInForce
 		read, isMetered := officeapi.MeteredSpan(string(c.reason), officeapi.Delivery{Start: sold.start, End: sold.end})
 		if isMetered {
-			m := metered{accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, isLowered: stood.wh < sold.wh}
-			s.ofSeller[sold.seller] = append(s.ofSeller[sold.seller], m)
+			m := metered{accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, isLowered: c.wh < sold.wh, isPast: !isInForce}
+			s.ofSeller[sold.seller], s.hasShare[stood.accepted] = append(s.ofSeller[sold.seller], m), true
 			s.reach = span{min(s.reach.from, read.Start), max(s.reach.to, read.End)}
 			s.longest, s.earliest = max(s.longest, read.End-read.Start), min(s.earliest, c.position)
 		}
-		return
 	}
 }
 
@@ -104,14 +127,23 @@ func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) boo
 	}
 }
 
-// meet marks the deals that a rival outdates.
+// meet marks the deals that a rival outdates. It lists the rival itself if that came after some readings for its time, until it has a share
+// of its own. Those that it outdates cannot stand in for it, since they may end, or be adjusted by readings for only a part of its delivery.
 func (s *sharing) meet(r rival) {
-	own := s.ofSeller[r.seller]
+	own, needed, isLate := s.ofSeller[r.seller], r.delivery, false
 	first, _ := slices.BinarySearchFunc(own, r.delivery.from-s.longest, func(m metered, from int64) int { return cmp.Compare(m.read.from, from) })
 	for i := first; i < len(own) && own[i].read.from < r.delivery.to; i++ {
-		if own[i].read.overlaps(r.delivery) && r.outdates(&own[i]) {
-			own[i].isStale = true
+		m := &own[i]
+		if !m.read.overlaps(r.delivery) {
+			continue
 		}
+		m.isStale = m.isStale || r.outdates(m)
+		if r.accepted > m.adjusted {
+			needed, isLate = span{min(needed.from, m.read.from), max(needed.to, m.read.to)}, true
+		}
+	}
+	if isLate && r.ended == 0 && !s.hasShare[r.accepted] && r.delivery.overlaps(s.period) {
+		s.listed = append(s.listed, office.StaleShare{Position: uint64(r.accepted), Seller: r.seller, From: utc(needed.from), To: utc(needed.to)})
 	}
 }
 
@@ -193,12 +225,11 @@ func (t *tally) changedIn(v *view, class int64, starts, w span, each func(*sale,
 	return err
 }
 
-// emitStale goes by position.
-func (s *sharing) emitStale(each func(*office.StaleShare) error) error {
-	stale := s.begun
+// emit adds the chosen shares to some others, and goes by position.
+func (s *sharing) emit(stale []office.StaleShare, isChosen func(metered) bool, each func(*office.StaleShare) error) error {
 	for seller, own := range s.ofSeller {
 		for _, m := range own {
-			if m.isStale {
+			if isChosen(m) {
 				stale = append(stale, office.StaleShare{Position: uint64(m.accepted), Seller: seller, From: utc(m.read.from), To: utc(m.read.to)})
 			}
 		}

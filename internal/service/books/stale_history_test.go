@@ -21,11 +21,11 @@ func TestStaleSharesAgreeWithAModel(t *testing.T) {
 			position, revision, wh uint64
 			read                   officeapi.Delivery
 			rivals                 []*sold // at its last adjustment
-			ended                  bool
+			ended, isLate          bool    // it is late if it came after some readings for its time
 		}
 		m, random, month := markettest.New(t, names...), rand.New(rand.NewPCG(3, 4)), days(time.June, 1, 1, 0)
 		var trades []*client.Trade
-		var deals []*sold
+		var deals, adjusted []*sold // the second has a copy from each adjustment
 		wanted := make(map[uint64][]uint64)
 		for range 150 {
 			d := &sold{Terms: markettest.Terms(names[random.IntN(2)], "cho", 10)}
@@ -36,8 +36,12 @@ func TestStaleSharesAgreeWithAModel(t *testing.T) {
 			case d.position == 0:
 				d.Start = month.To.Add(time.Duration(random.IntN(40)-30) * time.Hour)
 				d.End = d.Start.Add(15 * time.Minute << random.IntN(5))
+				d.Price += int64(len(deals)) // equal terms would be a repeat, and no other deal
 				trades, deals = append(trades, m.Deal(d.Terms)), append(deals, d)
 				d.position = uint64(len(trades))
+				d.isLate = slices.ContainsFunc(adjusted, func(a *sold) bool {
+					return a.Seller == d.Seller && a.Start.Before(month.To) && d.Start.Unix() < a.read.End && d.End.Unix() > a.read.Start
+				})
 			case random.IntN(3) == 0:
 				trades, d.ended = append(trades, m.Cancel(d.Terms)), true
 			default:
@@ -46,6 +50,7 @@ func TestStaleSharesAgreeWithAModel(t *testing.T) {
 				d.revision, d.wh, d.rivals = d.revision+1, 8+random.Uint64N(3), slices.DeleteFunc(slices.Clone(deals), func(r *sold) bool { return r.ended })
 				body, err := deal.AdjustBody(&d.Terms, deal.Adjustment{Revision: d.revision, AmountWh: d.wh}, officeapi.MeteredReason(own, d.read, int64(d.wh), 10))
 				must(t, err)
+				adjusted = append(adjusted, new(*d))
 				trades = append(trades, m.Trade(deal.Office, d.Seller, body), m.Trade(deal.Office, d.Buyer, body))
 			}
 			var stale []uint64
@@ -54,7 +59,7 @@ func TestStaleSharesAgreeWithAModel(t *testing.T) {
 					shared := slices.Contains(d.rivals, r)
 					return r.Seller == d.Seller && r.Start.Unix() < d.read.End && r.End.Unix() > d.read.Start && (!shared && !r.ended || shared && r.ended && d.wh < 10)
 				}
-				if d.revision > 0 && !d.ended && d.Start.Before(month.To) && slices.ContainsFunc(deals, outdates) {
+				if !d.ended && d.Start.Before(month.To) && (d.revision == 0 && d.isLate || d.revision > 0 && slices.ContainsFunc(deals, outdates)) {
 					stale = append(stale, d.position)
 				}
 			}

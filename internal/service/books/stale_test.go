@@ -1,7 +1,6 @@
 package books
 
 import (
-	"math"
 	"testing"
 
 	"tidewater.example/sealed/deal"
@@ -35,7 +34,7 @@ func TestWhichRivalsOutdateAShare(t *testing.T) {
 		"one for the next day":              {daily, 5, rival{"elm", span{day, day + hour}, 20, 0}, false},
 		"one beside a discount":             {"As agreed.", 5, rival{"elm", noon, 20, 0}, false},
 	} {
-		s := &sharing{ofSeller: make(map[string][]metered), earliest: math.MaxInt64}
+		s := newSharing(span{0, day})
 		sold := &sale{position: 1, seller: "elm", buyer: "ash", wh: 10, delivery: delivery{start: noon.from}, end: noon.to}
 		half := func(position int64, to optional) change {
 			return change{position: position, kind: string(deal.KindAdjust), sentTo: to, revision: 1, wh: c.wh, reason: []byte(c.reason)}
