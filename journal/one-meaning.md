@@ -75,6 +75,10 @@ The span matters because a daily reading is shared among deals that do not overl
 Only a new closing fails. One that is named always repeats, which is also the way out if the readings are lost. Corrections that lead to a named closing say so on standard error, since that closing is already made.
 With 100,000 deals and 10,000 adjustments on SQLite, the call took 0.76 to 0.89 s, and the statement 0.17 to 0.19 s. It grows with the period's changes, and with the deals since its first adjustment.
 
+A period with no adjustment scans almost nothing, but still pays for a second call, with its questions to the ledger. A tester found a statement of 100,000 sales to take 570 ms, against 350 in 0.4.0.
+With one deal, on three crowded cores, a new closing took 387 and 346 ms, a named one 265 and 237, and the command of 0.4.0 took 209 and 189. So most of the cost is fixed, and skipping the scan would not save it.
+Leaving out the second call's questions to the ledger cut the gap to a named closing from 122 and 109 ms to 53 and 97. That was undone, since the gain was near the noise and `StaleShares` would have taken its closing on trust.
+
 Three cases are not seen. A run that lowers nothing saves nothing, so a deal that follows it is just a deal whose readings have not been applied ([1582](bugs/1582-a-run-that-lowers-nothing-leaves-no-trace.md)); a mark for every run would end "a repeat saves nothing".
 A written-off trade that is recovered keeps its early position. And the books of a ledger that has ended are not checked, since nobody can adjust them.
 
