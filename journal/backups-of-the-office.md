@@ -31,6 +31,21 @@ The identity includes the schema's cookie. Without it, a copy by `VACUUM INTO` w
 
 A log that does not fit is renamed, and never removed. If the judgement were ever wrong, moving it back undoes it.
 
+## What a second tester broke
+
+The stamps rested on two wrong guesses. One was that a header names one file, but [all files of 0.4.0 have the same](bugs/1615-a-backup-from-before-the-upgrade-was-ruined.md), and `.backup` counts its cookie from 1 again.
+The other was that the office is the first to open a restored file, but [a look with `sqlite3` replays the log too](bugs/1617-a-look-at-a-restored-file-ruined-it.md).
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Add the file's length to its identity. | Two files of one length can differ. |
+| Demand equal cookies. | An index that another program adds raises the cookie, and nightly `.backup`s onto one file count up to any small number. |
+| Open the file under another name, so that no other program finds the log. | Those that query a running office would read a torn file. |
+| Give each file a large random cookie, by a commit that is alone in the log. | Chosen. |
+| Empty the log whenever it has been copied and no commit has come since. | Chosen. Under load it would make commits wait for the disk, so there it is skipped. |
+
 ## What is left
+
+An office that dies within about a second of a commit, or beside a long reader, leaves a log that is not empty. No code of ours runs when another program replays that over a backup, so the guide's restore moves the dead office's files away first.
 
 A log that 0.4.0 left has no stamps. Beside a backup that has none either, SQLite replays it as before. The changelog gives the step.

@@ -33,6 +33,8 @@ type dealAdjust struct {
 	DryRun bool `help:"Print what would change, and save nothing."`
 
 	Readings string `arg:"" help:"A CSV file with the columns member, start, and delivered_wh or delivered_kwh, or - for standard input."`
+
+	without office.Positions // Without as Validate has read it, since its file may be a pipe
 }
 
 // maxOwnReason leaves room for the sentence that gives the amounts.
@@ -55,8 +57,15 @@ func (c *dealAdjust) Validate() error {
 	case len(c.Reason) > maxOwnReason:
 		return fmt.Errorf("--reason: is over %d bytes", maxOwnReason)
 	}
-	_, err := office.Positions(c.Without).Spans()
-	return err
+	_, without, err := closingOf(nil, c.Without)
+	if err == nil {
+		_, err = without.Spans()
+	}
+	if err != nil {
+		return fmt.Errorf("--without: %w", err)
+	}
+	c.without = without
+	return nil
 }
 
 func (c *dealAdjust) Run(ctx context.Context) error {
@@ -70,7 +79,7 @@ func (c *dealAdjust) Run(ctx context.Context) error {
 		return err
 	}
 	return c.withBoth(func(member *client.Member, o *office.Client) error {
-		adjuster := meters.Adjuster{Member: member, Office: o, Without: office.Positions(c.Without), Reason: c.Reason, Timeout: 3 * c.Timeout, DryRun: c.DryRun, Confirmed: c.Confirm}
+		adjuster := meters.Adjuster{Member: member, Office: o, Without: c.without, Reason: c.Reason, Timeout: 3 * c.Timeout, DryRun: c.DryRun, Confirmed: c.Confirm}
 		report, err := adjuster.Run(ctx, readings)
 		c.tell(report, err == nil)
 		return c.print(report.Changed, err)

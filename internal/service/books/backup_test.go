@@ -1,6 +1,9 @@
 package books_test
 
 import (
+	"database/sql"
+	"errors"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/sealed/internal/base/testkit/bubble"
+	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 )
 
@@ -30,6 +34,9 @@ func TestACopyOfAQuietOfficesFileHasEveryTrade(t *testing.T) {
 			must(t, b.Follow(t.Context(), source{m.Roster, trades[:count]}))
 			time.Sleep(2 * time.Second)
 			synctest.Wait()
+			if log, err := os.Stat(file + "-wal"); err != nil || log.Size() != 0 {
+				t.Errorf("a crash would leave a log for any program to replay over a backup (%v)", err)
+			}
 			if got := open(t, copyFile(t, file, markettest.Databases["SQLite"](t)), m).Position(); got != uint64(count) {
 				t.Errorf("the copy has %d trades of %d", got, count)
 			}
@@ -66,5 +73,74 @@ func TestTheLogOfADeadOfficeIsReplayedOverItsOwnFileAlone(t *testing.T) {
 		}
 		must(t, b.Follow(t.Context(), source{m.Roster, trades}))
 		markettest.SameTables(t, whole, restored)
+	}
+}
+
+// otherProgram opens a file as a program other than the office would, and runs some statements.
+func otherProgram(t *testing.T, file, statements string) *sql.DB {
+	t.Helper()
+	db, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: file}).String())
+	must(t, err)
+	t.Cleanup(func() { db.Close() })
+	db.SetMaxOpenConns(1)
+	_, err = db.Exec(statements)
+	must(t, err)
+	return db
+}
+
+func TestALogIsNotReplayedOverABackupWhoseHeaderLooksLikeItsFiles(t *testing.T) {
+	t.Parallel()
+	newFile := func() string { return filepath.Join(t.TempDir(), "books.db") }
+	m, live := markettest.New(t, names...), newFile()
+	trades := medley(m, 100)
+	const earlierBuild = `PRAGMA user_version = 0; PRAGMA application_id = 0; PRAGMA schema_version = 20`
+	must(t, open(t, live, m, trades[:10]...).Close())
+	must(t, otherProgram(t, live, earlierBuild).Close())
+	unstamped := copyFile(t, live, newFile())
+	must(t, open(t, live, m, trades[:90]...).Close())
+	must(t, otherProgram(t, live, earlierBuild).Close())
+	compacted := newFile()
+	must(t, open(t, live, m, trades...).Exec("VACUUM INTO '"+compacted+"'"))
+	must(t, otherProgram(t, compacted, `PRAGMA schema_version = 2`).Close()) // as after .backup and VACUUM
+
+	for backup, position := range map[string]uint64{unstamped: 10, compacted: 100} {
+		copyFile(t, live+"-wal", backup+"-wal")
+		b := open(t, backup, m)
+		if aside, _ := filepath.Glob(backup + "-wal.*"); b.Position() != position || len(aside) != 1 {
+			t.Errorf("the backup of %d trades opens with %d, and these are set aside: %v", position, b.Position(), aside)
+		}
+	}
+}
+
+func TestAStopFailsIfAReaderKeepsCommitsOutOfTheFile(t *testing.T) {
+	t.Parallel()
+	m, file := markettest.New(t, names...), markettest.Databases["SQLite"](t)
+	trades := medley(m, 12)
+	bubble.Test(t, func(t *testing.T) {
+		b := open(t, file, m, trades[:5]...)
+		reader := otherProgram(t, file, `BEGIN; SELECT count(*) FROM deals`)
+		must(t, b.Follow(t.Context(), source{m.Roster, trades}))
+		if b.CompleteFile(t.Context()) == nil {
+			t.Error("the file passes for complete")
+		}
+		must(t, reader.Close())
+		must(t, b.CompleteFile(t.Context()))
+		if got := open(t, copyFile(t, file, markettest.Databases["SQLite"](t)), m).Position(); got != 12 {
+			t.Errorf("the copy has %d trades of 12", got)
+		}
+	})
+}
+
+func TestTablesThatGoBackAtTheSamePositionEndTheOffice(t *testing.T) {
+	t.Parallel()
+	m, file := markettest.New(t, names...), markettest.Databases["SQLite"](t)
+	b := open(t, file, m, medley(m, 5)...)
+	db := otherProgram(t, file, `CREATE TEMP TABLE old_office AS SELECT * FROM office; CREATE TEMP TABLE old_sums AS SELECT * FROM sums`)
+	must(t, b.StoreDoubt(t.Context()))
+	must(t, b.Probe(t.Context()))
+	_, err := db.Exec(`DELETE FROM doubts; DELETE FROM office; DELETE FROM sums; INSERT INTO office SELECT * FROM old_office; INSERT INTO sums SELECT * FROM old_sums`)
+	must(t, err)
+	if err := b.Probe(t.Context()); !errors.Is(err, books.ErrUnsound) {
+		t.Errorf("a read gives %v", err)
 	}
 }

@@ -99,6 +99,7 @@ type Books struct {
 	writer  *sql.DB // apart from the readers, so that no crowd of queries holds up following
 	readers *sql.DB
 	prober  *sql.DB // apart too, so that no crowd passes for a database that hangs
+	copier  *sql.DB // for SQLite's checkpoints, which must not wait for a reader while they hold up the writer
 	ledger  digest.Hash
 
 	staleLog string // where Open has moved a log of SQLite's that did not fit the file, if it has
@@ -109,6 +110,7 @@ type Books struct {
 	wary      map[string]int            // by table, the commits that are left of a warySpell; guarded by writing
 	fault     atomic.Pointer[error]     // the first that was ErrUnsound or errUnknownCommit
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe
+	lastHead  atomic.Pointer[head]      // as the last commit left it, or nil while one is under way
 	unchecked atomic.Uint64             // the head's, as of the last commit
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
@@ -138,7 +140,7 @@ func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, err
 	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
-	if err := b.connect(database); err != nil {
+	if err := b.connect(ctx, database); err != nil {
 		return nil, code.BadConfig.Errorf("database: %v", err)
 	}
 	if err := b.resume(ctx); err != nil {
@@ -199,6 +201,7 @@ func (b *Books) resume(ctx context.Context) error {
 		}
 		b.doubts.set(open)
 		b.position = uint64(v.head.position)
+		b.lastHead.Store(new(v.head))
 		b.unchecked.Store(uint64(v.head.unchecked))
 		comebacks, err := v.comebacks()
 		if len(comebacks) > 0 {
@@ -235,7 +238,13 @@ func (v *view) checkTotal() error {
 
 // Close releases the database.
 func (b *Books) Close() error {
-	return errors.Join(b.prober.Close(), b.readers.Close(), b.writer.Close())
+	var failures []error
+	for _, pool := range []*sql.DB{b.copier, b.prober, b.readers, b.writer} {
+		if pool != nil {
+			failures = append(failures, pool.Close())
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // Position returns that of the last trade in the books.

@@ -32,6 +32,7 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	position := int64(b.Position())
+	last := b.lastHead.Load()
 	var e *edit
 	err := b.transact(ctx, b.writer, maxSilence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], position); err != nil {
@@ -40,13 +41,20 @@ func (b *Books) write(ctx context.Context, do func(*edit) error) error {
 		if v.head.position != position {
 			return code.BadConfig.Errorf("database: its position has changed, so another office writes to it; run one office, and start it again")
 		}
+		if err := v.checkUnchanged(last); err != nil {
+			return err
+		}
 		e = newEdit(v)
 		if err := do(e); err != nil {
 			return err
 		}
+		b.lastHead.Store(nil)
 		return e.storeSums()
 	})
-	if err == nil {
+	if err != nil {
+		b.lastHead.Store(last)
+	} else {
+		b.lastHead.Store(new(e.head))
 		if e.committed != nil {
 			e.committed()
 		}

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"net/url"
@@ -14,13 +15,15 @@ import (
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
-// connect prepares the pools of connections. It makes none yet.
-func (b *Books) connect(database string) error {
-	open := b.connectSQLite
+// connect prepares the pools of connections.
+func (b *Books) connect(ctx context.Context, database string) (err error) {
 	if config.IsPostgres(database) {
-		open = b.connectPostgres
+		err = b.connectPostgres(database)
+	} else {
+		err = b.connectSQLite(ctx, database)
 	}
-	if err := open(database); err != nil {
+	if err != nil {
+		b.Close()
 		return err
 	}
 	b.prober.SetMaxOpenConns(2)
@@ -42,7 +45,7 @@ func (b *Books) connectPostgres(database string) error {
 	return nil
 }
 
-func (b *Books) connectSQLite(database string) error {
+func (b *Books) connectSQLite(ctx context.Context, database string) error {
 	path, err := createPrivate(database)
 	if err != nil {
 		return err
@@ -50,8 +53,13 @@ func (b *Books) connectSQLite(database string) error {
 	if b.staleLog, err = setStaleLogAside(path); err != nil {
 		return err
 	}
+	header, err := readHeader(path) // before any connection, whose locks would go when the file is closed
+	if err != nil {
+		return err
+	}
 	// Temporary tables stay in memory. They hold prices, and a container may have no folder for them.
-	file := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(60000)&_pragma=temp_store(memory)"
+	name := (&url.URL{Scheme: "file", Path: path}).String()
+	file := name + "?_pragma=busy_timeout(60000)&_pragma=temp_store(memory)"
 	// A power cut may undo the last commits, each of them whole. Those trades are then read again.
 	forWriter := file + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)"
 	forReaders := file + "&_pragma=query_only(true)"
@@ -62,13 +70,17 @@ func (b *Books) connectSQLite(database string) error {
 	}
 	b.readers, err = sql.Open("sqlite", forReaders)
 	if err != nil {
-		return errors.Join(err, b.writer.Close())
+		return err
 	}
 	b.prober, err = sql.Open("sqlite", forReaders)
 	if err != nil {
-		return errors.Join(err, b.readers.Close(), b.writer.Close())
+		return err
 	}
-	return nil
+	b.copier, err = sql.Open("sqlite", name+"?_pragma=query_only(true)")
+	if err != nil || header.adopted() {
+		return err
+	}
+	return b.adopt(ctx)
 }
 
 // createPrivate makes a missing file that only its owner can read, and returns its full path.

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -73,7 +74,8 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		}
 		return nil
 	}
-	return daemon.RunService(ctx, o, c.Monitor, caughtUp, func(log *slog.Logger, metrics *prometheus.Registry) error {
+	var incomplete error // it fails even a stop that was asked for, since a backup may follow
+	err = daemon.RunService(ctx, o, c.Monitor, caughtUp, func(log *slog.Logger, metrics *prometheus.Registry) error {
 		var watching sync.WaitGroup
 		defer watching.Wait()
 		ctx, stop := context.WithCancel(ctx)
@@ -101,6 +103,11 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 			Proofs: c.Proofs, Keep: time.Duration(c.ProofDays) * 24 * time.Hour, Capacity: c.WatchersPerProcess,
 			Limits: watchers.Limits{Workers: c.MaxProcesses - 1, WorkersLog: o.Log}, Metrics: metrics,
 		}
-		return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
+		err = Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
+		if incomplete = b.CompleteFile(context.WithoutCancel(ctx)); incomplete != nil {
+			log.Error("failed to copy the database's log into its file", "error", incomplete)
+		}
+		return err
 	})
+	return cmp.Or(err, incomplete)
 }

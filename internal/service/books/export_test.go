@@ -228,3 +228,10 @@ func DayOf(at time.Time) (from, to time.Time) {
 	w := dayOf(at.Unix(), at.Location())
 	return utc(w.from), utc(w.to)
 }
+
+// StoreDoubt makes a commit that moves no position.
+func (b *Books) StoreDoubt(ctx context.Context) error {
+	return b.write(ctx, func(e *edit) error { return e.storeDoubt("void", nil, setOf([]int64{1})) })
+}
+
+func (b *Books) Probe(ctx context.Context) error { return b.probe(ctx) }

@@ -116,9 +116,15 @@ func (b *Books) read(ctx context.Context, do func(*view) error) error {
 
 func (b *Books) readOn(ctx context.Context, db *sql.DB, silence time.Duration, do func(*view) error) error {
 	committed := int64(b.Position()) // before the view begins, which may not see a later commit
+	last := b.lastHead.Load()
 	return b.transact(ctx, db, silence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], committed); err != nil {
 			return err
+		}
+		if last != nil && last == b.lastHead.Load() { // no commit has begun meanwhile
+			if err := v.checkUnchanged(last); err != nil {
+				return err
+			}
 		}
 		v.trusting = v.head.unchecked > 0 && ctx.Value(provisionalKey{}) != nil
 		return do(v)
@@ -139,6 +145,15 @@ func (v *view) checkHead(ledger []byte, committed int64) error {
 			ErrUnsound, committed, v.head.position)
 	}
 	return v.checkSum(v.head.total, totalList, 0)
+}
+
+// checkUnchanged notices the loss of a commit that moved no position, such as one that settled a doubt or took in a returned trade.
+func (v *view) checkUnchanged(last *head) error {
+	if v.head.position == last.position && v.head.total != last.total {
+		return fmt.Errorf("database: %w: they have changed at position %d, as after a restore or beside another office; run one office, and start it again",
+			ErrUnsound, last.position)
+	}
+	return nil
 }
 
 func (v *view) damaged(format string, args ...any) error {
