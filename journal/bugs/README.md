@@ -154,6 +154,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [805](805-a-start-erased-last.md) | A start erased old key shares only after all its other work | fixed |
 | [831](831-a-copy-erased-the-originals-share.md) | A copy of a node erased the original's share | fixed |
 | [832](832-a-hung-former-folder-kept-a-node-from-stopping.md) | A former data folder that hung kept a node from stopping | fixed |
+| [1535](1535-a-share-stayed-behind-a-changed-link.md) | A share stayed behind a changed link | fixed |
 
 ## Disks and stored history
 
@@ -191,6 +192,11 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [717](717-a-check-unlisted-a-record-that-was-being-written.md) | A check of the log's end unlisted a record that was being written | fixed |
 | [801](801-a-late-watermark-was-overwritten.md) | A running node overwrote the watermark on a volume that came late | fixed |
 | [806](806-a-read-only-node-never-rebuilt-its-index.md) | A read-only node could never rebuild a damaged index | fixed |
+| [1532](1532-folders-in-memory-passed-for-disks.md) | Folders in memory passed for disks | fixed |
+| [1536](1536-similar-blocks-spoiled-a-mend.md) | Similar blocks spoiled a mend | fixed |
+| [1537](1537-consent-confirmed-a-stand-in.md) | An operator's consent confirmed a stand-in for the watermark | fixed |
+| [1542](1542-a-keyless-dealer-was-never-cut-off.md) | A dealer without keys was never cut off | fixed |
+| [1545](1545-another-ledgers-kept-block-asked-for-empty-blocks.md) | Another ledger's kept block asked for empty blocks | fixed |
 
 ## Catching up and fetching
 
@@ -214,6 +220,10 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [277](277-a-replaced-winner-fetches-nothing.md) | A winner that was replaced during its draw fetched no columns | fixed |
 | [603](603-one-stall-flooded-a-narrow-link.md) | One stall of the dealers' disks flooded a narrow link for over a minute | fixed |
 | [1320](1320-a-returning-site-slows-saving.md) | A site that returns slows saving more than its loss did | fixed in part |
+| [1540](1540-a-restart-forgot-the-debt-of-spares.md) | A restart forgot the debt of spares | fixed |
+| [1541](1541-wipes-beside-a-fresh-hang-lost-the-spares.md) | Wipes beside a fresh hang lost the spares | fixed |
+| [1544](1544-a-hung-write-of-spares-went-unseen.md) | A hung write of spares went unseen | fixed |
+| [1546](1546-a-sample-did-not-count-dealers-with-spares.md) | A sample did not count dealers that had spares | fixed |
 
 ## Links between processes
 
@@ -278,6 +288,12 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [822](822-unreadable-files-were-called-lost.md) | Files that could not be read for now were called lost | fixed |
 | [824](824-a-buckets-secret-was-cut-or-logged.md) | A bucket's secret was cut short, or logged | fixed |
 | [825](825-requests-that-s3-refuses-or-retries.md) | Requests departed from S3's rules on checksums and retries | fixed |
+| [1530](1530-a-move-into-the-old-archive-lost-history.md) | A move to an archive that depended on the old one lost history | fixed |
+| [1531](1531-a-mistyped-archive-took-the-only-copy.md) | A mistyped archive took the only copy | fixed |
+| [1533](1533-an-unknown-storage-class-passed-for-readable.md) | An unknown storage class passed for a readable one | fixed |
+| [1538](1538-a-restart-cleared-the-alarm-of-a-volume-at-risk.md) | A restart cleared `SealedVolumeAtRisk` | fixed |
+| [1547](1547-a-hung-roster-volume-stopped-a-gateways-housekeeping.md) | A hung roster volume stopped a gateway's housekeeping | fixed |
+| [1548](1548-a-read-only-node-drops-nothing.md) | A node whose disk is full drops nothing into its archive | open |
 
 ## Gateways and overload
 
@@ -317,6 +333,9 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [473](473-an-overload-refuses-quiet-members.md) | A lasting overload refuses quiet members too | fixed |
 | [720](720-a-read-raced-the-gateways-stop.md) | A read raced the gateway's stop | fixed |
 | [740](740-a-gateway-without-a-roster-called-members-unknown.md) | A gateway that lacked the roster called true members unknown | fixed |
+| [1543](1543-a-node-took-another-kind-of-key-for-its-own.md) | A node took a gateway's key file for its own | fixed |
+| [1731](1731-a-dead-gateway-kept-an-agent-on-its-retired-key.md) | A dead gateway kept an agent on its retired key | fixed |
+| [1736](1736-a-cut-off-gateway-called-a-newcomer-unknown.md) | A gateway that was cut off called a newcomer unknown | fixed |
 
 ## The Go client and its proofs
 
@@ -395,6 +414,10 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [444](444-a-typescript-backlog-saves-nothing.md) | A TypeScript member with a backlog saved almost nothing | fixed |
 | [870](870-typescript-needed-old-blocks-for-a-new-order.md) | TypeScript needed old blocks for a new order | fixed |
 | [871](871-typescript-refused-an-old-reference.md) | TypeScript refused an old reference that is no valid key | fixed |
+| [1314](1314-an-office-could-pass-a-repeat-off-as-live.md) | An office could have a TypeScript watch give one deal as live twice | fixed |
+| [1393](1393-an-office-could-dribble-a-typescript-watch-silent.md) | Frames that said nothing kept a TypeScript watch from failing over | fixed |
+| [1672](1672-typescripts-watch-called-a-gateway-as-it-heard.md) | TypeScript's watch called a gateway at the moment that it heard | fixed |
+| [1703](1703-typescripts-watch-was-current-behind-a-backlog.md) | TypeScript's watch was current behind a backlog | fixed |
 
 ## The outbox and references
 
@@ -439,6 +462,9 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [856](856-a-flush-dropped-an-order-after-a-new-key.md) | A flush dropped an order after a party had replaced its key | fixed |
 | [857](857-withdraw-refused-a-key-that-submit-took.md) | `withdraw` refused a key that `submit` took | fixed |
 | [860](860-an-old-reference-was-called-too-early.md) | An old reference that reads as a future date lost its receipt | fixed |
+| [1644](1644-an-old-order-was-saved-again.md) | An order from before version 4 was saved twice once its slip was lost | fixed |
+| [1645](1645-a-freed-reference-swallowed-an-order.md) | A freed reference swallowed an equal order | fixed |
+| [1646](1646-quotes-around-a-backslash-made-a-second-order.md) | Quotes around a key with a backslash made a second order | fixed |
 
 ## The agent and deals
 
@@ -483,6 +509,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [765](765-a-copied-profile-never-traded.md) | A profile from the factory never traded, and its agent went on saying 202 | fixed |
 | [766](766-a-command-under-sudo-jammed-the-agent.md) | A command that root ran jammed a key of the agent | fixed |
 | [767](767-a-reused-key-got-the-status-for-try-again.md) | A reused key got the status that means "try again" | fixed |
+| [833](833-the-labs-adversary-unsealed-no-keyed-share.md) | The lab's adversary unsealed no share of the keyed form | fixed |
+| [834](834-a-change-of-roster-in-an-overload.md) | A change of roster in an overload halves saving for ten seconds | open |
 | [851](851-one-key-accepted-two-offers.md) | One key accepted two offers | fixed |
 | [852](852-a-withdrawn-acceptance-bound.md) | An acceptance bound after its key was withdrawn | fixed |
 | [853](853-a-saved-deal-was-called-expired.md) | A saved deal was called expired | fixed |
@@ -491,7 +519,99 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [858](858-a-running-agent-left-the-commands-orders.md) | A running agent did not finish what the command had left | fixed |
 | [859](859-a-written-off-void-could-not-be-made-again.md) | A void that was written off could never be made again | fixed |
 | [861](861-delete-succeeded-for-a-key-that-had-a-trade.md) | `DELETE` succeeded for a key whose trade binds | fixed |
+| [872](872-a-block-sealed-late-taught-no-wait.md) | A block that was sealed in a later round taught the waits nothing | fixed |
 | [927](927-a-block-from-before-an-outage-set-the-clock.md) | A block from before an outage set a member's clock back | fixed |
+| [958](958-a-volume-that-left-amid-a-start.md) | A key volume that left amid a start forked the order | fixed |
+| [959](959-a-seat-taken-without-the-key-folder.md) | A dealer that took its seat without its key folder abstains once that is back | open |
+| [960](960-an-abstention-stops-at-the-epochs-end.md) | The abstention for a lost watermark does not reach into the next epoch | fixed |
+| [970](970-a-cursor-passed-discarded-output.md) | A cursor passed trades that nobody had got | fixed |
+| [971](971-the-cursor-of-another.md) | A watch took another member's or ledger's cursor | fixed |
+| [972](972-a-watch-sees-half-a-void.md) | A watch saw only half of a void | fixed |
+| [973](973-a-watch-outlived-the-offices-key.md) | A watch outlived the office's key | fixed |
+| [974](974-a-lost-trade-stopped-a-watch.md) | One lost trade stopped a member's watch for good | fixed |
+| [975](975-an-office-could-flood-the-gateways.md) | An office could have its watchers flood the gateways | fixed |
+| [976](976-frames-that-say-nothing-kept-a-watch.md) | Frames that said nothing kept a watch from failing over | fixed |
+| [977](977-a-repeated-trade-was-checked-each-time.md) | An office could have one trade checked again and again | fixed |
+| [978](978-a-short-page-said-that-no-more-follow.md) | A short page of the agent's said that no more trades follow | fixed |
+| [979](979-a-returned-void-told-one-party.md) | A void that returned from a write-off told only one party | fixed |
+| [985](985-a-lost-audit-key-ended-all-billing.md) | A lost audit key ended all later billing | fixed |
+| [986](986-a-proposal-could-divert-the-audit-key.md) | Whoever wrote a proposal could get the audit key unseen | fixed |
+| [987](987-a-stolen-audit-key-could-be-set-again.md) | A proposal could bring back a stolen audit key | fixed |
+| [988](988-a-first-split-for-an-old-audit-key.md) | A member's first trade after a change of the audit key is also split for the old one | fixed |
+| [989](989-one-members-backlog-shut-out-the-rest.md) | One member's backlog had a gateway refuse quiet members | fixed |
+| [1020](1020-a-count-of-lost-trades-could-stand-for-others.md) | A count of lost trades could stand for others, and a new office could not repeat a month | fixed |
+| [1021](1021-one-stuck-read-held-settlement-for-seconds.md) | One stuck read held settlement up for seconds, and other gateways served it as one of the crowd | fixed |
+| [1080](1080-the-load-panics-at-a-setback-while-warming.md) | The lab's load panics at a setback while its clients warm | fixed |
+| [1160](1160-an-offer-that-no-reader-would-bill.md) | An offer could be accepted with no error, and then be refused by every reader | fixed |
+| [1180](1180-a-plain-trade-passed-the-agents-limits.md) | An acceptance that was sent as a plain trade passed the agent's limits | fixed |
+| [1181](1181-the-bulk-void-skipped-a-deal-of-nothing.md) | Voiding a member's deals skipped those that had been adjusted to nothing | fixed |
+| [1182](1182-a-lost-row-made-an-accepted-offer-lapse.md) | With one row lost, the office said that an accepted offer had lapsed | fixed |
+| [1183](1183-two-files-of-readings-were-misread.md) | Two kinds of file gave too low a reading, with no error | fixed |
+| [1200](1200-an-offer-was-billed-on-two-ledgers.md) | A repeated offer was billed on a lost ledger and on the one that follows it | fixed |
+| [1201](1201-salvage-ignored-the-signing-record.md) | Salvage called a history whole that its own dealers had voted beyond | fixed |
+| [1202](1202-salvage-believed-a-forged-branch.md) | Salvage believed a branch that retired keys had forged | fixed |
+| [1260](1260-one-members-backlog-shut-out-keys-with-no-time.md) | On a long ledger, one member's backlog shut out everybody's keys with no time | fixed |
+| [1261](1261-one-silence-bound-a-member-to-a-gateway.md) | One silence bound a member to a bad gateway for ever | fixed |
+| [1310](1310-three-decimals-of-wh-were-read-as-thousands.md) | Wh with three decimals were read as thousands | fixed |
+| [1311](1311-readings-that-met-no-deal-passed-in-silence.md) | Readings that met no deal passed in silence | fixed |
+| [1312](1312-an-offer-until-after-2106-passed-for-lapsed.md) | An offer that expires after 2106 passed for lapsed | fixed |
+| [1313](1313-a-websocket-took-endless-empty-frames.md) | An office's WebSocket took endless frames that carry nothing | fixed |
+| [1360](1360-a-handover-doubled-the-beat-of-a-crowd.md) | A handover's pause doubled the beat of many gateways, and kept it so | fixed |
+| [1361](1361-blocks-of-notes-held-up-trades.md) | Blocks of notes alone held up trades by most of a beat | fixed |
+| [1380](1380-an-unquoted-comma-still-cut-a-reading.md) | An unquoted comma still cut some readings short | fixed |
+| [1381](1381-an-empty-file-passed-for-salvaged-books.md) | An empty file passed for salvaged books | fixed |
+| [1382](1382-salvage-missed-votes-beside-a-history.md) | Salvage missed a dealer's votes if its history was named by itself | fixed |
+| [1383](1383-a-rotten-deposit-passed-its-check.md) | A rotten backup of the deposit passed its yearly check | fixed |
+| [1384](1384-a-lost-ledgers-deal-passed-for-lapsed.md) | A new ledger's agent said that a deal of the lost ledger had lapsed | fixed |
+| [1390](1390-salvage-called-an-unwitnessed-end-whole.md) | Salvage exited 0 without the end of the log if it was given no late receipt | fixed |
+| [1391](1391-go-took-repeats-on-the-offices-word.md) | An office could have Go's watch give one deal as live twice | fixed |
+| [1392](1392-a-fast-clock-billed-an-offer-on-two-ledgers.md) | A maker with a fast clock could have one offer billed on two ledgers | fixed |
+| [1394](1394-an-offices-dial-had-three-seconds.md) | A call gave its only office 3 s to connect, whatever `Client.Wait` said | fixed |
+| [1395](1395-the-agents-limits-missed-other-deals.md) | The agent's limits missed the command's deals, and those since a backup | fixed |
+| [1396](1396-an-expired-void-was-not-amended.md) | A member whose own void's proof had expired was not told that the other half had returned | fixed |
+| [1420](1420-the-agent-believed-an-offices-list.md) | One false list from an office crashed an agent, or undid its limits | fixed |
+| [1421](1421-an-old-outage-let-a-deal-pass-the-limit.md) | An outage of the office that was over still let a deal pass the agent's limit | fixed |
+| [1460](1460-archives-bursts-fill-shared-cores.md) | Where nodes share cores, archives that go or return delay saves | open |
+| [1630](1630-an-accepted-offer-was-called-expired.md) | An offer that another key had accepted was called expired | fixed |
+| [1631](1631-an-open-offer-of-a-lost-ledger-lapsed.md) | An offer that outlived its lost ledger was called lapsed | fixed |
+| [1632](1632-a-lost-acceptance-made-its-offer-lapse.md) | An acceptance that was written off made its offer lapse | fixed |
+| [1633](1633-an-offer-past-2106-lapsed-at-once.md) | An earlier release's offer that expires after 2106 was called lapsed | fixed |
+| [1634](1634-a-saved-order-was-withdrawn.md) | `DELETE` answered 204 for an order that was saved | fixed |
+| [1635](1635-a-late-acceptance-was-said-to-bind.md) | A withdrawal said that a late acceptance binds | fixed |
+| [1636](1636-a-waiting-order-made-a-saved-one-replayed.md) | An order that only waited made a saved one `replayed` | fixed |
+| [1637](1637-an-offer-that-was-signed-again-was-another-order.md) | An offer did not survive its maker's new key | fixed |
+| [1638](1638-a-first-acceptance-was-called-a-repeat.md) | The only acceptance of an offer was called a repeat | fixed |
+| [1639](1639-a-repeated-acceptance-lost-its-receipt.md) | A repeated acceptance lost its receipt | fixed |
+| [1640](1640-a-cancellation-named-another-deal.md) | A request to cancel one deal got the cancellation of another | fixed |
+| [1641](1641-a-cancelled-offer-was-accepted.md) | An offer whose deal was cancelled was open, and its acceptance succeeded | fixed |
+| [1642](1642-one-key-accepted-two-offers.md) | One key accepted two offers | fixed |
+| [1643](1643-a-lost-disk-gave-one-key-two-deals.md) | An agent that had lost its disk signed other terms under a used key | fixed |
+| [1647](1647-a-saved-acceptance-was-over-the-limit.md) | In an outage the repeat of a saved acceptance was over the limit | fixed |
+| [1648](1648-a-watch-does-not-know-what-its-office-lacks.md) | A watch does not know what its office lacks | fixed |
+| [1649](1649-another-copy-accepts-a-cancelled-offer.md) | Another copy of a profile accepts an offer whose deal was cancelled | open |
+| [1650](1650-a-gateway-could-tell-an-offers-fate.md) | A gateway could tell an offer's fate, and a false office could call any offer accepted | fixed |
+| [1666](1666-only-one-caller-heard-of-a-recovered-deal.md) | Of two programs at one agent, only the first was told of a recovered deal | fixed |
+| [1667](1667-a-stranger-stopped-the-agents-reads.md) | One request with no token stopped all of the agent's reads | fixed |
+| [1668](1668-the-default-limits-let-a-token-ruin-a-household.md) | Under the default limits, a token bound a household to 1.4 million | fixed |
+| [1669](1669-a-token-got-signatures-that-outlived-it.md) | A token got offers and cancellations that stayed open for decades | fixed |
+| [1670](1670-a-link-to-nothing-lifted-the-limits.md) | A `limits.toml` that led nowhere lifted the owner's limits | fixed |
+| [1671](1671-the-agents-log-named-a-trade.md) | The agent's log named a trade | fixed |
+| [1673](1673-root-wrote-in-a-profile-as-root.md) | Root's commands stopped an agent, or wrote wherever its user had put a link | fixed |
+| [1680](1680-a-restore-in-place-went-unnoticed.md) | A restore in place went unnoticed, and the agent sold past its limit | fixed |
+| [1681](1681-a-deal-that-the-agent-heard-of-on-a-full-disk-did-not-count.md) | A deal that the agent heard of on a full disk did not count | fixed |
+| [1682](1682-a-deal-passed-the-limit-while-an-office-was-giving-its-list.md) | A deal passed the limit while an office was giving its list | fixed |
+| [1683](1683-one-start-with-a-fast-clock-made-the-agent-forget-its-open-offers.md) | One start with a fast clock made the agent forget its open offers | fixed |
+| [1684](1684-an-acceptance-that-was-refused-or-withdrawn-used-up-the-limit.md) | An acceptance that was refused or withdrawn used up the limit | fixed |
+| [1685](1685-many-lapsed-offers-counted-for-good.md) | Many lapsed offers counted for good | fixed |
+| [1686](1686-a-new-or-damaged-folder-dealt-by-an-empty-count.md) | A new or damaged folder dealt by an empty count | fixed |
+| [1687](1687-a-false-office-could-make-the-agent-write-files-without-bound.md) | A false office could make the agent write files without bound | fixed |
+| [1688](1688-health-disagreed-with-what-the-agent-refused.md) | Health disagreed with what the agent refused | fixed |
+| [1689](1689-once-its-folder-of-keys-was-removed-a-running-agent-signed-no-offer.md) | Once its folder of keys was removed, a running agent signed no offer | fixed |
+| [1730](1730-a-planned-change-of-key-gave-final-errors.md) | A planned change of key gave final errors and worthless offers | fixed |
+| [1732](1732-a-watch-stayed-with-an-office-that-had-moved.md) | A watch stayed with an office that had moved | fixed |
+| [1733](1733-a-running-agent-ignored-first-card.md) | A running agent ignored first_card | fixed |
+| [1734](1734-the-cure-for-a-wrong-card-was-incomplete.md) | The guide's cure for a wrong card left the member unable to buy | fixed |
+| [1735](1735-a-clock-that-was-set-right-stayed-wrong.md) | A slow clock that was set right left the agent running ahead | fixed |
 
 ## Settlement and the office
 
@@ -539,6 +659,64 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [827](827-settled-csv-lacked-a-deals-terms.md) | Settlement's CSV left a deal's terms empty | fixed |
 | [828](828-ordinary-databases-stopped-the-office.md) | Ordinary set-ups of its database stopped the office | fixed |
 | [890](890-an-office-answers-nothing-without-a-quorum.md) | An office answers nothing while the ledger has no quorum | a limit |
+| [1503](1503-one-lost-trade-allowed-no-books.md) | One trade that could not be opened allowed no books at all | fixed |
+| [1506](1506-a-lost-audit-key-stopped-settlement-without-a-quorum.md) | Without a quorum, a lost audit key stopped settlement again | fixed |
+| [1514](1514-salvaged-books-forgot-write-offs.md) | Salvaged books forgot which trades were written off | fixed |
+| [1515](1515-salvaged-books-billed-a-mistyped-name.md) | Salvaged books gave a mistyped name an empty statement | fixed |
+| [1516](1516-salvaged-books-needed-a-writable-medium.md) | Salvaged books could not be read unless they could be written | fixed |
+| [1517](1517-books-cut-short-by-to-billed-as-whole.md) | Books that --to had cut short billed as if they were whole | fixed |
+| [1526](1526-old-books-dropped-any-trade-that-was-named.md) | Books with no record of write-offs dropped any trade that `--without` named | fixed |
+| [1529](1529-a-range-gave-no-trade-beside-few-dealers.md) | `settle --to` gave no trade beside few dealers | fixed |
+| [1560](1560-a-range-of-hours-was-read-as-an-offset.md) | A range of hours was read as an offset | fixed |
+| [1561](1561-dates-were-read-in-another-order.md) | Dates were read in another order than was meant | fixed |
+| [1562](1562-a-day-of-readings-had-the-wrong-length.md) | A day of readings had the wrong length | fixed |
+| [1563](1563-rows-of-readings-were-dropped.md) | Rows of readings were dropped in silence | fixed |
+| [1564](1564-numbers-of-readings-were-misread.md) | Numbers of readings were misread | fixed |
+| [1565](1565-a-meters-consumption-was-billed-as-fed-in.md) | A meter's consumption was billed as fed in | fixed |
+| [1566](1566-spreadsheets-totals-and-dates-were-refused.md) | Spreadsheets' totals, dates and numbers were refused | fixed |
+| [1567](1567-deals-that-lacked-readings-were-not-named.md) | Deals that lacked readings were not named | fixed |
+| [1568](1568-a-month-was-closed-with-stale-shares.md) | A month was closed with stale shares | fixed |
+| [1569](1569-a-sham-deal-cut-a-delivered-one-to-nothing.md) | A sham deal cut a delivered one to nothing | fixed |
+| [1570](1570-one-bad-deal-stopped-a-bulk-void.md) | One bad deal stopped a bulk void | fixed |
+| [1571](1571-a-stopped-adjustment-came-true-after-the-right-one.md) | A stopped adjustment came true after the right one | fixed |
+| [1572](1572-the-examples-invoices-stopped-or-kept-an-old-one.md) | The example's invoices stopped at a zero, or kept an old one | fixed |
+| [1573](1573-a-replaced-controller-never-rejoined-the-market.md) | A replaced controller never rejoined the example market | fixed |
+| [1574](1574-a-market-day-that-was-closed-early-made-no-deal.md) | A market day that was closed early made no deal | fixed |
+| [1575](1575-sound-titles-and-columns-were-refused.md) | Sound titles and columns were refused | fixed |
+| [1576](1576-a-late-deal-was-billed-past-the-meter.md) | A late deal was billed past the meter | fixed |
+| [1577](1577-corrections-billed-a-stale-share.md) | Corrections billed a stale share | fixed |
+| [1578](1578-an-end-day-was-left-out-for-some-rows.md) | An end day was left out for some rows | fixed |
+| [1579](1579-a-stated-zone-or-unit-was-passed-over.md) | A stated zone or unit was passed over | fixed |
+| [1580](1580-a-sham-passed-if-one-quarter-dipped.md) | A sham deal passed if one quarter dipped | fixed |
+| [1581](1581-a-daily-share-of-0.4.0-went-stale-unseen.md) | A daily share of 0.4.0 went stale unseen | fixed |
+| [1582](1582-a-run-that-lowers-nothing-leaves-no-trace.md) | A run that lowers nothing leaves no trace | open |
+| [1583](1583-a-held-adjustment-outlives-a-corrected-run.md) | A held adjustment outlives a corrected run | open |
+| [1600](1600-a-retired-key-was-told-of-later-deals.md) | A retired key was told the price, amount and counterparty of later deals | fixed |
+| [1601](1601-a-statement-told-which-of-others-trades-bind.md) | Any member could learn which trades of others bind nobody | fixed |
+| [1602](1602-a-copy-of-the-offices-file-had-no-tables.md) | A copy of a running office's file had no tables | fixed |
+| [1603](1603-a-restore-after-a-crash-ruined-the-backup.md) | Restoring a sound backup after a crash ruined it | fixed |
+| [1604](1604-an-upgraded-office-dropped-trades-from-inboxes.md) | An upgraded office dropped trades from inboxes, and a watch never got them | fixed |
+| [1605](1605-an-upgraded-office-billed-a-void-deal.md) | An upgraded office billed a deal that was void | fixed |
+| [1606](1606-an-upgrade-called-sound-trades-written-off.md) | After an upgrade, the office advised a closing that could never be repeated | fixed |
+| [1607](1607-a-closed-month-gained-a-deal.md) | A closed month gained a deal when a written-off trade returned | fixed |
+| [1608](1608-a-lost-commit-hid-a-recovered-deal.md) | One broken connection hid a recovered deal from its parties' own statements | fixed |
+| [1609](1609-a-watch-ended-at-a-trade-with-no-proof.md) | A watch ended for good at a trade that was written off before its proof was made | fixed |
+| [1610](1610-the-closing-of-an-empty-ledger-was-refused.md) | The closing of a month on an empty ledger was refused | fixed |
+| [1611](1611-a-deal-in-9999-stopped-all-corrections.md) | A deal in the year 9999 stopped everybody's corrections in JSON | fixed |
+| [1612](1612-a-statement-stayed-with-the-office-that-lacks-a-trade.md) | A statement stayed with the office that lacked a trade | fixed |
+| [1613](1613-every-call-waited-for-a-hung-office.md) | Every call waited for a hung office before it asked the next | fixed |
+| [1614](1614-many-lost-spans-left-no-corrections.md) | After many lost spans, no corrections could be had | fixed |
+| [1660](1660-a-power-cut-left-the-cursor-past-a-lost-deal.md) | A loss of power left a cursor past a deal that its output had lost | fixed |
+| [1661](1661-a-flipped-bit-in-a-cursor-skipped-deals.md) | One flipped bit in a cursor skipped deals in silence | fixed |
+| [1662](1662-a-listing-took-a-cursor-past-the-end.md) | A listing took a cursor past the ledger's end | fixed |
+| [1663](1663-a-stopped-inbox-looked-like-a-lapse.md) | An inbox that was stopped short of its time exited with 0 | fixed |
+| [1664](1664-since-dropped-late-news.md) | `inbox --follow --since` dropped the news that a void counts | fixed |
+| [1665](1665-a-watch-was-called-current-with-trades-missing.md) | A watch was called up to date, thousands of trades short | fixed |
+| [1700](1700-a-listed-void-never-counted.md) | A listed void never counted | fixed |
+| [1701](1701-half-an-adjustment-passed-for-billed.md) | Half an adjustment passed for billed | fixed |
+| [1702](1702-a-readmitted-member-never-heard-of-a-void.md) | A readmitted member never heard of a void | fixed |
+| [1704](1704-the-guides-promised-too-much-of-a-record-and-a-correction.md) | The guides promised too much of a record and of a correction | fixed |
+| [1705](1705-a-shared-watch-hid-a-recovered-trade.md) | A shared watch hid a recovered trade | fixed |
 
 ## The authority, set-up and commands
 
@@ -577,6 +755,30 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [711](711-a-lagging-node-hid-the-anchor.md) | One lagging node hid the last anchor | fixed |
 | [712](712-a-removed-gateway-barred-its-operator.md) | An operator that had once listed a gateway could add or replace no node | fixed |
 | [830](830-a-large-file-crashed-five-commands.md) | A large file crashed five commands | fixed |
+| [1500](1500-salvage-ignored-spare-columns.md) | Salvage ignored the spare columns | fixed |
+| [1501](1501-salvage-left-out-a-locked-last-block.md) | Salvage left out a last block that the dealers had only locked | fixed |
+| [1502](1502-a-grant-kept-its-audit-keys-without-a-quorum.md) | A grant could not give its audit keys back once the ledger was lost | fixed |
+| [1504](1504-deposit-again-backed-up-the-old-one.md) | Depositing again backed up the old deposit | fixed |
+| [1505](1505-another-ledger-hid-a-useless-deposit.md) | Another ledger hid the alert for a useless deposit | fixed |
+| [1507](1507-a-deposit-that-lacked-a-byte-was-refused.md) | A deposit that lacked one byte was refused whole | fixed |
+| [1508](1508-salvage-passed-over-a-failed-store-in-silence.md) | Salvage passed over a store that failed in mid-run, with no warning | fixed |
+| [1509](1509-the-assembler-could-take-over-a-member.md) | The assembler of a new ledger could take over any old member | fixed |
+| [1510](1510-the-assembler-could-have-old-orders-saved-again.md) | The assembler of a new ledger could have old orders saved again | fixed |
+| [1511](1511-a-new-ledger-admitted-a-stolen-key-again.md) | A new ledger admitted a stolen key again | fixed |
+| [1512](1512-salvage-did-not-say-that-its-roster-was-stale.md) | Salvage with --to did not say that its roster was stale | fixed |
+| [1513](1513-a-holder-could-skip-the-check-of-the-audit-key.md) | A holder could check the terms without its audit key | fixed |
+| [1518](1518-apply-called-a-refused-anchor-unconfirmed.md) | apply called the refusal of an anchor or a transfer unconfirmed | fixed |
+| [1519](1519-a-kept-split-was-sent-for-a-replaced-audit-key.md) | A split that the caller had kept was sent for a replaced audit key | fixed |
+| [1520](1520-salvage-stops-at-a-missing-closing-block.md) | Salvage stops at a missing closing block, though later blocks survive | open |
+| [1521](1521-a-readmitted-member-could-not-accept.md) | A member that returned to a new ledger could not accept a deal | fixed |
+| [1522](1522-salvage-missed-an-audit-key-in-a-snapshot.md) | Salvage missed an audit key that the surviving dealers had | fixed |
+| [1523](1523-an-end-in-the-future-passed-every-check.md) | An end in the future passed every party's check | fixed |
+| [1524](1524-a-long-retired-key-fetched-the-new-roster.md) | A key that was retired long ago fetched the new ledger's roster | fixed |
+| [1525](1525-without-hid-a-forgotten-audit-key.md) | `salvage --without` hid a forgotten audit key | fixed |
+| [1527](1527-a-deposit-cut-short-blamed-the-operators.md) | A deposit that was cut short blamed the operators' keys | fixed |
+| [1528](1528-terms-could-be-swapped-after-a-holders-check.md) | The terms could be swapped after a holder had checked them | fixed |
+| [1720](1720-a-withdrawn-version-rose.md) | A version rose after `apply` had confirmed its withdrawal | fixed |
+| [1721](1721-a-hidden-file-among-receipts-stopped-salvage.md) | A hidden file among the receipts stopped salvage | fixed |
 
 ## Upgrades between builds
 
@@ -642,6 +844,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [823](823-a-failed-sample-cleared-the-alert.md) | A sample that failed cleared `SealedVolumeAtRisk` | fixed |
 | [829](829-no-alert-for-a-stuck-office.md) | No alert covered a stuck office, and a second ledger silenced one | fixed |
 | [956](956-may-stop-allowed-the-last-vote-to-stop.md) | `may-stop` allowed the last vote of a quorum to stop | fixed |
+| [1534](1534-nodes-were-stocked-without-the-deposit.md) | Nodes were stocked without the deposit | fixed |
+| [1539](1539-four-stalled-requests-took-the-metrics-away.md) | Four stalled requests took a node's metrics away | fixed |
 
 ## Guides and packages
 
@@ -674,64 +878,3 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [790](790-a-slow-link-lost-its-last-bytes.md) | A slow link of the lab lost its last bytes | fixed |
 | [1330](1330-the-check-began-a-deadline-in-its-own-queue.md) | The promise check began a call's deadline in its own queue | fixed |
 | [1331](1331-the-checks-overload-kept-bad-time.md) | The promise check gave slowed nodes more time when it was busy | fixed |
-
-## Not yet sorted
-
-| Bug | Title | Status |
-|---|---|---|
-| [833](833-the-labs-adversary-unsealed-no-keyed-share.md) | The lab's adversary unsealed no share of the keyed form | fixed |
-| [834](834-a-change-of-roster-in-an-overload.md) | A change of roster in an overload halves saving for ten seconds | open |
-| [872](872-a-block-sealed-late-taught-no-wait.md) | A block that was sealed in a later round taught the waits nothing | fixed |
-| [958](958-a-volume-that-left-amid-a-start.md) | A key volume that left amid a start forked the order | fixed |
-| [959](959-a-seat-taken-without-the-key-folder.md) | A dealer that took its seat without its key folder abstains once that is back | open |
-| [960](960-an-abstention-stops-at-the-epochs-end.md) | The abstention for a lost watermark does not reach into the next epoch | fixed |
-| [970](970-a-cursor-passed-discarded-output.md) | A cursor passed trades that nobody had got | fixed |
-| [971](971-the-cursor-of-another.md) | A watch took another member's or ledger's cursor | fixed |
-| [972](972-a-watch-sees-half-a-void.md) | A watch saw only half of a void | fixed |
-| [973](973-a-watch-outlived-the-offices-key.md) | A watch outlived the office's key | fixed |
-| [974](974-a-lost-trade-stopped-a-watch.md) | One lost trade stopped a member's watch for good | fixed |
-| [975](975-an-office-could-flood-the-gateways.md) | An office could have its watchers flood the gateways | fixed |
-| [976](976-frames-that-say-nothing-kept-a-watch.md) | Frames that said nothing kept a watch from failing over | fixed |
-| [977](977-a-repeated-trade-was-checked-each-time.md) | An office could have one trade checked again and again | fixed |
-| [978](978-a-short-page-said-that-no-more-follow.md) | A short page of the agent's said that no more trades follow | fixed |
-| [979](979-a-returned-void-told-one-party.md) | A void that returned from a write-off told only one party | fixed |
-| [985](985-a-lost-audit-key-ended-all-billing.md) | A lost audit key ended all later billing | fixed |
-| [986](986-a-proposal-could-divert-the-audit-key.md) | Whoever wrote a proposal could get the audit key unseen | fixed |
-| [987](987-a-stolen-audit-key-could-be-set-again.md) | A proposal could bring back a stolen audit key | fixed |
-| [988](988-a-first-split-for-an-old-audit-key.md) | A member's first trade after a change of the audit key is also split for the old one | fixed |
-| [989](989-one-members-backlog-shut-out-the-rest.md) | One member's backlog had a gateway refuse quiet members | fixed |
-| [1020](1020-a-count-of-lost-trades-could-stand-for-others.md) | A count of lost trades could stand for others, and a new office could not repeat a month | fixed |
-| [1021](1021-one-stuck-read-held-settlement-for-seconds.md) | One stuck read held settlement up for seconds, and other gateways served it as one of the crowd | fixed |
-| [1080](1080-the-load-panics-at-a-setback-while-warming.md) | The lab's load panics at a setback while its clients warm | fixed |
-| [1160](1160-an-offer-that-no-reader-would-bill.md) | An offer could be accepted with no error, and then be refused by every reader | fixed |
-| [1180](1180-a-plain-trade-passed-the-agents-limits.md) | An acceptance that was sent as a plain trade passed the agent's limits | fixed |
-| [1181](1181-the-bulk-void-skipped-a-deal-of-nothing.md) | Voiding a member's deals skipped those that had been adjusted to nothing | fixed |
-| [1182](1182-a-lost-row-made-an-accepted-offer-lapse.md) | With one row lost, the office said that an accepted offer had lapsed | fixed |
-| [1183](1183-two-files-of-readings-were-misread.md) | Two kinds of file gave too low a reading, with no error | fixed |
-| [1200](1200-an-offer-was-billed-on-two-ledgers.md) | A repeated offer was billed on a lost ledger and on the one that follows it | fixed |
-| [1201](1201-salvage-ignored-the-signing-record.md) | Salvage called a history whole that its own dealers had voted beyond | fixed |
-| [1202](1202-salvage-believed-a-forged-branch.md) | Salvage believed a branch that retired keys had forged | fixed |
-| [1260](1260-one-members-backlog-shut-out-keys-with-no-time.md) | On a long ledger, one member's backlog shut out everybody's keys with no time | fixed |
-| [1261](1261-one-silence-bound-a-member-to-a-gateway.md) | One silence bound a member to a bad gateway for ever | fixed |
-| [1310](1310-three-decimals-of-wh-were-read-as-thousands.md) | Wh with three decimals were read as thousands | fixed |
-| [1311](1311-readings-that-met-no-deal-passed-in-silence.md) | Readings that met no deal passed in silence | fixed |
-| [1312](1312-an-offer-until-after-2106-passed-for-lapsed.md) | An offer that expires after 2106 passed for lapsed | fixed |
-| [1313](1313-a-websocket-took-endless-empty-frames.md) | An office's WebSocket took endless frames that carry nothing | fixed |
-| [1314](1314-an-office-could-pass-a-repeat-off-as-live.md) | An office could have a TypeScript watch give one deal as live twice | fixed |
-| [1360](1360-a-handover-doubled-the-beat-of-a-crowd.md) | A handover's pause doubled the beat of many gateways, and kept it so | fixed |
-| [1361](1361-blocks-of-notes-held-up-trades.md) | Blocks of notes alone held up trades by most of a beat | fixed |
-| [1380](1380-an-unquoted-comma-still-cut-a-reading.md) | An unquoted comma still cut some readings short | fixed |
-| [1381](1381-an-empty-file-passed-for-salvaged-books.md) | An empty file passed for salvaged books | fixed |
-| [1382](1382-salvage-missed-votes-beside-a-history.md) | Salvage missed a dealer's votes if its history was named by itself | fixed |
-| [1383](1383-a-rotten-deposit-passed-its-check.md) | A rotten backup of the deposit passed its yearly check | fixed |
-| [1384](1384-a-lost-ledgers-deal-passed-for-lapsed.md) | A new ledger's agent said that a deal of the lost ledger had lapsed | fixed |
-| [1390](1390-salvage-called-an-unwitnessed-end-whole.md) | Salvage exited 0 without the end of the log if it was given no late receipt | fixed |
-| [1391](1391-go-took-repeats-on-the-offices-word.md) | An office could have Go's watch give one deal as live twice | fixed |
-| [1392](1392-a-fast-clock-billed-an-offer-on-two-ledgers.md) | A maker with a fast clock could have one offer billed on two ledgers | fixed |
-| [1393](1393-an-office-could-dribble-a-typescript-watch-silent.md) | Frames that said nothing kept a TypeScript watch from failing over | fixed |
-| [1394](1394-an-offices-dial-had-three-seconds.md) | A call gave its only office 3 s to connect, whatever `Client.Wait` said | fixed |
-| [1395](1395-the-agents-limits-missed-other-deals.md) | The agent's limits missed the command's deals, and those since a backup | fixed |
-| [1396](1396-an-expired-void-was-not-amended.md) | A member whose own void's proof had expired was not told that the other half had returned | fixed |
-| [1420](1420-the-agent-believed-an-offices-list.md) | One false list from an office crashed an agent, or undid its limits | fixed |
-| [1421](1421-an-old-outage-let-a-deal-pass-the-limit.md) | An outage of the office that was over still let a deal pass the agent's limit | fixed |
-| [1460](1460-archives-bursts-fill-shared-cores.md) | Where nodes share cores, archives that go or return delay saves | open |
