@@ -10,6 +10,6 @@
 
 **Fix.** That path takes no place, and only a POST is weighed by its length. Every read and write has a deadline. A connection that has shown no token is closed after one answer, and their number is bounded.
 
-The first fix closed the oldest of 512 after 250 ms. A second tester's 3,000 honest requests from Python's asyncio, which opens all its connections before it writes, then lost 512 to 1,536. The bound now follows the limit on open files, and the grace is 2 s.
+The first fix closed the oldest of 512 after 250 ms. A second tester's 3,000 honest requests from Python's asyncio, which opens all its connections before it writes, then lost 512 to 1,536. The second bounded them by the limit on open files, and a third tester's 15,000 silent connections took the agent to 280 MB. The bound is now 1,024, and the grace 2 s. Further connections wait in the kernel's queue, so a flood can delay a new caller by about 8 s, and no caller that keeps its connection.
 
 **Test.** `TestStrangersTakeNoPlaceThatACallerNeeds` and `TestOnlySoManyStrangersStayConnected`, in simulated time.

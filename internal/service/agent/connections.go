@@ -15,11 +15,11 @@ import (
 )
 
 // strangersGrace is how long a connection that has yet to show the token is safe from newer ones.
+// A program that makes thousands of requests at once opens all its connections before it writes to any.
 const strangersGrace = 2 * time.Second
 
-// maxStrangers returns how many such connections may be open, which leaves the agent files for its work. A lower bound would
-// close true callers' connections, since a program that makes thousands of requests at once opens them all before it writes.
-func maxStrangers() int { return api.NewConnections().Lasting() }
+// maxStrangers returns how many such connections may be open. They take about 19 KB each, and leave the agent files for its work.
+func maxStrangers() int { return min(1024, api.NewConnections().Lasting()) }
 
 // newServer returns a server on which every read and write has a deadline. Only a caller that has shown the token may stay idle.
 func newServer(ctx context.Context, handler http.Handler, mostStrangers int, log *slog.Logger) *http.Server {
