@@ -15,11 +15,9 @@ import (
 
 // These are the names, as letters gives them, of the columns that say something of a reading, and the cells that do so in any column.
 var (
-	unitColumns      = []string{"unit", "units", "uom", "unitofmeasure", "einheit"}
-	zoneColumns      = []string{"timezone", "tz", "utcoffset", "zeitzone"}
-	lengthColumns    = []string{"interval", "duration", "minutes", "intervalminutes", "durationminutes", "intervallength", "resolution"}
-	endColumns       = []string{"to", "until", "stop", "endtime", "enddate", "intervalend", "periodend", "bis", "ende"}
-	directionColumns = []string{"direction", "flow", "flowdirection", "register", "channel", "type", "readingtype", "measurement", "richtung"}
+	unitColumns   = []string{"unit", "units", "uom", "unitofmeasure", "einheit"}
+	zoneColumns   = []string{"timezone", "tz", "utcoffset", "zeitzone"}
+	lengthColumns = []string{"interval", "duration", "minutes", "intervalminutes", "durationminutes", "intervallength", "resolution"}
 
 	units = []string{"wh", "kwh", "mwh", "gwh", "kw", "mw", "varh", "kvarh", "kvah"}
 )
@@ -33,11 +31,11 @@ func (t *table) checkOthers() error {
 		if t.isRead(column) {
 			continue
 		}
-		agrees := t.checkFor(name)
+		rule := t.ruleFor(name)
 		for i := range t.rows {
-			if r := &t.rows[i]; r.cell(column) != "" && !agrees(r, r.cell(column)) {
-				return r.errorf("its %s is %q, but it reads as %d Wh fed in from %s to %s; correct the header, --zone or --interval, or give --confirm columns",
-					name, r.cell(column), r.Wh, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339))
+			if r := &t.rows[i]; r.cell(column) != "" && !rule.agrees(r, r.cell(column)) {
+				return r.errorf("its %s is %q, but it reads as %d Wh fed in from %s to %s; %s, or give --confirm columns",
+					name, r.cell(column), r.Wh, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), rule.cure)
 			}
 		}
 	}
@@ -49,7 +47,17 @@ func (t *table) checkOthers() error {
 	return t.checkStatements()
 }
 
-// checkFor returns the test that the cells of a column must pass.
+func (t *table) ruleFor(name string) rule {
+	if rule, applies := t.ruleOfMeaning(name); applies {
+		return rule
+	}
+	if isEnd := endName.MatchString(name); isEnd || startName.MatchString(name) {
+		return t.ruleOfTime(name, isEnd)
+	}
+	return rule{t.checkFor(name), cureFormat}
+}
+
+// checkFor returns the test of a column that may give a unit, a zone or a length, and that of any other.
 func (t *table) checkFor(name string) func(r *row, cell string) bool {
 	switch {
 	case slices.Contains(unitColumns, name):
@@ -59,8 +67,6 @@ func (t *table) checkFor(name string) func(r *row, cell string) bool {
 			}
 			return !spelledUnits.MatchString(letters(cell)) || strings.HasPrefix(letters(cell), map[unit]string{wattHours: "watth", kilowattHours: "kilowatth"}[t.unit])
 		}
-	case slices.Contains(directionColumns, name):
-		return func(_ *row, cell string) bool { return !isConsumption(cell) }
 	case slices.Contains(zoneColumns, name):
 		return func(r *row, cell string) bool {
 			return t.isZoneOf(r, cell) || strings.EqualFold(cell, "local") || t.isSeasonOfZone(r, cell)
@@ -69,20 +75,10 @@ func (t *table) checkFor(name string) func(r *row, cell string) bool {
 		return func(r *row, cell string) bool { return !zoneShape.MatchString(cell) || t.isZoneOf(r, cell) }
 	case slices.Contains(lengthColumns, name):
 		return func(r *row, cell string) bool { return isLengthOf(r, name, cell) }
-	case slices.Contains(endColumns, name) && !t.hasEnd():
-		return isEndOf
 	}
-	return func(r *row, cell string) bool { return cell != "UTC" && cell != "GMT" || t.isZoneOf(r, cell) }
-}
-
-var (
-	consumption = regexp.MustCompile(`(?i)import|consum|usage|\bused\b|from.?(the )?grid|bezug|verbrauch`)
-	production  = regexp.MustCompile(`(?i)export|f(ee|e)d.?in|generat|produc|inject|to.?(the )?grid|einspeis`)
-)
-
-// isConsumption passes a cell that names both flows, as the type of a meter does.
-func isConsumption(cell string) bool {
-	return consumption.MatchString(cell) && !production.MatchString(cell)
+	return func(r *row, cell string) bool {
+		return !hasOtherFullCode(cell) && (cell != "UTC" && cell != "GMT" || t.isZoneOf(r, cell))
+	}
 }
 
 var (
@@ -144,13 +140,9 @@ var clockForm = regexp.MustCompile(`(?i)(?:^|[T ])(\d{1,2}):(\d\d)(?::(\d\d))? ?
 
 // isEndOf compares only the times of day, and allows for an end that names its last minute, or that a change of the clocks has moved.
 func isEndOf(r *row, cell string) bool {
-	parts := clockForm.FindStringSubmatch(cell)
-	if parts == nil {
-		return true
-	}
-	stated, _ := parseClock(parts[1], parts[2], parts[3], strings.ToLower(parts[4]))
-	early := (r.from.wall + int64(r.End.Sub(r.Start)/time.Second) - stated) % secondsInDay
-	return early <= 60 || early == secondsInHour && r.Start.Weekday()%time.Saturday == 0 || early == secondsInDay-secondsInHour && r.Start.Weekday()%time.Saturday == 0
+	end := r.from.wall + int64(r.End.Sub(r.Start)/time.Second)
+	isWeekend := r.Start.Weekday()%time.Saturday == 0
+	return isClockOf(cell, end) || isWeekend && (isClockOf(cell, end-secondsInHour) || isClockOf(cell, end+secondsInHour))
 }
 
 // checkUnits refuses a record in which a cell is another unit than the energy's, unless that cell is plainly about another column.

@@ -12,7 +12,7 @@
 //   - slips.go finds the rows that may have been cut short, or whose cells may be in other columns.
 //   - amounts.go and dates.go read each column in the one way that fits all of its cells.
 //   - times.go turns what the clocks showed into instants.
-//   - others.go holds the remaining cells, and the totals, against that result.
+//   - others.go and meaning.go hold the remaining cells, and the totals, against that result.
 //
 // See journal/one-meaning.md.
 package meters

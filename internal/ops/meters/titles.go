@@ -60,7 +60,7 @@ var (
 	germanZones = strings.NewReplacer("MESZ", "CEST", "MEZ", "CET")
 )
 
-// checkStatements refuses a title, a remark or a total that states another zone, unit, length or direction than the readings were given.
+// checkStatements refuses a title, a remark or a total that states another zone, unit, length or meaning than the readings were given.
 func (t *table) checkStatements() error {
 	others := slices.Concat(t.titles, t.remarks)
 	for _, s := range t.totals {
@@ -98,9 +98,13 @@ func (t *table) contradiction(other record, r *row) string {
 		if name, value = letters(name), strings.TrimSpace(value); value == "" {
 			value = other.cell(i + 1)
 		}
+		if hasOtherFullCode(cell) {
+			return cell
+		}
+		rule, hasRule := t.ruleOfMeaning(name)
 		switch {
 		case slices.Contains(zoneColumns, name) && zones == nil && zoneShape.MatchString(value) && !t.isZoneOf(r, value),
-			slices.Contains(directionColumns, name) && isConsumption(value),
+			hasRule && value != "" && !rule.agrees(r, value),
 			(name == "interval" || name == "resolution") && lengthForm.MatchString(compact(value)) && !isLengthOf(r, name, value):
 			return value
 		}
