@@ -60,3 +60,9 @@ func convert[To, From Contact | offices.Contact](contacts []From) []To {
 
 // Offices returns how many offices a call may try.
 func (c *Client) Offices() int { return len(c.listed()) }
+
+// listsOtherThan reports whether there is another office to turn to. The one in use may have left the list since.
+func (c *Client) listsOtherThan(inUse Contact) bool {
+	listed := c.listed()
+	return len(listed) > 1 || listed[0] != inUse
+}

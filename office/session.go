@@ -357,7 +357,7 @@ func (s *session) timeOf(p *officeapi.Pong) time.Time {
 // shouldLeave reports whether another office may do better than a stale one. None can while the ledger has no quorum.
 func (s *session) shouldLeave(ctx context.Context, pong *officeapi.Pong) bool {
 	c := s.watch.client
-	if time.Now().Before(s.leaveFrom) || c.Offices() == 1 {
+	if time.Now().Before(s.leaveFrom) || !c.listsOtherThan(s.office) {
 		return false
 	}
 	behind := time.Duration(min(pong.StaleMs, math.MaxInt32))*time.Millisecond - maxStale

@@ -162,3 +162,11 @@ func TestNoFlippedBitMovesACursor(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleOfficeThatIsNoLongerListedHasAnotherToTurnTo(t *testing.T) {
+	old, moved := Contact{Address: "old:1"}, Contact{Address: "new:1"}
+	c := &Client{contacts: holding([]Contact{moved})}
+	if !c.listsOtherThan(old) || c.listsOtherThan(moved) {
+		t.Error("a watch would stay with an office that has left the list, or leave the only one")
+	}
+}

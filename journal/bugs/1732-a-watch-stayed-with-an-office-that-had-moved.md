@@ -12,4 +12,6 @@
 
 **Cost.** One small file is read for each call and each connection, and none for a trade that a watch hears.
 
+A second tester moved an office that was cut off from the gateways, and still answered members. The watch counted one office in the new list, and so stayed with the stale one, while the agent sold past its limit. It now asks whether the list has any other (`TestAStaleOfficeThatIsNoLongerListedHasAnotherToTurnTo`).
+
 **Test.** `TestAWatchDialsTheOfficesThatAreListedNow`.
