@@ -16,9 +16,13 @@ const spareReview = 10 * time.Second
 // stops neither the node nor its ack. Silent seats decide how many spares there are, so they
 // could otherwise stop saving.
 func (rp *replica) keepSpares(round uint64, gateway sign.PublicKey, id batch.ID, spares []batch.Column) {
+	rp.noteSpareFailure(rp.putSpares(round, gateway, id, spares))
+}
+
+func (rp *replica) putSpares(round uint64, gateway sign.PublicKey, id batch.ID, spares []batch.Column) error {
 	defer rp.metrics.stage("keep_spares", time.Now())
 	defer rp.writes.begin()() // an ack waits for this
-	rp.noteSpareFailure(rp.spares.Put(round, gateway, id, spares))
+	return rp.spares.Put(round, gateway, id, spares)
 }
 
 func (rp *replica) noteSpareFailure(err error) {

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,14 +19,18 @@ import (
 )
 
 // A dealer that has lost its disk has lost its spares, and dealers that are away may need those. So before it is stocked,
-// and the next dealer is wiped on its word, it fetches them again, as it would for a delivery. It does so once, and only
-// back to the last block that those dealers signed. Its vote does not wait, and a spare that cannot be had holds up nothing.
+// and the next dealer is wiped on its word, it fetches them again, as it would for a delivery. It goes only back
+// to the last block that those dealers signed. Its vote does not wait, and a spare that cannot be had is given up in the end.
 
 // spareRefills is how many batches' spares are fetched at once. One gateway may cause twice as many searches.
 const spareRefills = searchesPerGateway / 2
 
 // storingWait is how long the other dealers have to show that they store, and storingPause is the time between two questions to one.
 const storingWait, storingPause = 2 * time.Second, 250 * time.Millisecond
+
+// The budget of a refill. A pass ends once maxSpareFailures batches have failed, and the pause before the next doubles from storingPause to
+// longestSparePause. Spares are given up after sparePasses that failed although a quorum answered, which takes half a minute or more.
+const maxSpareFailures, sparePasses, longestSparePause = 32, 8, 16 * time.Second
 
 // refillSpares ends a node's debt of spares. A stop leaves the debt to the next run, and a handover to the next term.
 func (bf *backfill) refillSpares() {
@@ -33,8 +39,23 @@ func (bf *backfill) refillSpares() {
 			return
 		}
 	}
-	for !bf.trySpares() {
-		if !retry.Sleep(bf.ctx, storingPause) {
+	failures, refusals := 0, 0
+	for {
+		heard, err := bf.trySpares()
+		if heard && err != nil {
+			refusals++
+		}
+		if err == nil || refusals == sparePasses {
+			bf.noteSpareFailure(err)
+			break
+		}
+		pause := storingPause
+		if !errors.Is(err, errBetweenTerms) {
+			bf.Log.Info("could not fetch all spare columns, and will try again", "error", err)
+			pause = retry.Pause(storingPause, longestSparePause, failures)
+			failures++
+		}
+		if !retry.Sleep(bf.ctx, pause) {
 			return
 		}
 	}
@@ -42,23 +63,30 @@ func (bf *backfill) refillSpares() {
 	bf.changed.Raise()
 }
 
-// trySpares reports whether the node has done all that it can for its spares. Only a dealer with keys can fetch any.
-func (bf *backfill) trySpares() (done bool) {
+var errBetweenTerms = errors.New("the dealer's term has ended, or has yet to begin")
+
+// trySpares makes one pass, which only a dealer with keys can. If that fails, it reports whether a quorum answers.
+// Otherwise the failure may be the network's, and says nothing about whether the spares can be had.
+func (bf *backfill) trySpares() (heard bool, err error) {
 	v := bf.now()
 	attended := bf.rotation.attended.Load() > v.Committee.Epoch // read first, since a term may begin at any moment
 	t := bf.rotation.term(v.Committee.Epoch)
+	if t == nil && (!v.dealer || attended) {
+		return false, nil
+	}
 	if t == nil {
-		return !v.dealer || attended
+		return false, errBetweenTerms
 	}
-	err := t.refillSpares(v)
+	if err = t.refillSpares(v); err != nil {
+		heard = t.poll(givesStatus).Len()+1 >= t.committee.Size().Quorum()
+	}
 	if t.ctx.Err() != nil {
-		return false
+		return false, errBetweenTerms
 	}
-	bf.noteSpareFailure(err)
-	return true
+	return heard, err
 }
 
-// refillSpares goes back from the tip through this round and the last, and stops at the cap or at a failure.
+// refillSpares goes back from the tip through this round and the last, and stops at the cap. A batch that fails holds up no other.
 func (t *term) refillSpares(v *view) error {
 	dl, seen := t.dealer, t.storing(v.Tip.Height)
 	present := seen
@@ -66,17 +94,25 @@ func (t *term) refillSpares(v *view) error {
 		present = t.reaches()
 	}
 	seen.Add(v.seat)
-	searches, ctx := errgroup.WithContext(t.ctx)
+	var searches errgroup.Group
+	var failed atomic.Int64
 	searches.SetLimit(spareRefills)
 	epoch, round, dropped := t.committee.Epoch, t.committee.Round, dl.spares.Dropped()
-	for height := v.Tip.Height; height > 0 && seen.Len() < len(v.dealers) && ctx.Err() == nil && dl.spares.Dropped() == dropped; height-- {
+	goesOn := func() bool {
+		return t.ctx.Err() == nil && dl.spares.Dropped() == dropped && failed.Load() < maxSpareFailures
+	}
+	// No dealer serves the spares of a batch that is archived.
+	for height := v.Tip.Height; height > 0 && !dl.store.Base().Archived(height) && seen.Len() < len(v.dealers) && goesOn(); height-- {
 		b, err := dl.store.Block(height)
-		if err != nil { // as a rule it is archived, and no dealer serves such a batch's spares
-			break
+		if err != nil {
+			return errors.Join(err, searches.Wait())
 		}
 		if b.Header.Epoch != epoch {
 			c, err := dl.committeeOf(b.Header.Epoch)
-			if err != nil || c.Round+1 < t.committee.Round {
+			if err != nil {
+				return errors.Join(err, searches.Wait())
+			}
+			if c.Round+1 < t.committee.Round {
 				break
 			}
 			epoch, round = c.Epoch, c.Round
@@ -84,32 +120,54 @@ func (t *term) refillSpares(v *view) error {
 		seen |= b.Seal.Signers()
 		for _, entry := range b.Body.Entries {
 			holders, round := seen, round
-			searches.Go(func() error { return t.refillSparesOf(entry.Certificate.Batch, round, present, holders) })
+			searches.Go(func() (err error) {
+				if goesOn() {
+					err = t.refillSparesOf(entry.Certificate.Batch, round, present, holders)
+				}
+				if err != nil {
+					failed.Add(1)
+				}
+				return err
+			})
 		}
 	}
-	return searches.Wait()
+	err := searches.Wait()
+	if dl.spares.Dropped() != dropped { // more would only push out others, and the cap has its own alarm
+		return nil
+	}
+	return err
 }
 
 // storing returns the other seats that soon say that they hold the blocks up to a height, with their columns. A dealer that is
 // paused, or whose disk is full or hangs, keeps its links, and may lack as much as one that is away. It may not know that itself.
 // One that is only slow costs little, since the fetch ends at the last block that it signed.
-func (t *term) storing(height uint64) (seats quorum.Seats) {
+func (t *term) storing(height uint64) quorum.Seats {
+	return t.poll(func(ctx context.Context, dealer remote.Node) bool { return showsStoring(ctx, dealer, height) })
+}
+
+// poll returns the other seats that pass a test within storingWait.
+func (t *term) poll(passes func(context.Context, remote.Node) bool) (seats quorum.Seats) {
 	ctx, cancel := context.WithTimeout(peer.WithMaxReply(t.ctx, catchup.MaxStatus), storingWait)
 	defer cancel()
-	stores := make([]bool, len(t.dealers))
+	passed := make([]bool, len(t.dealers))
 	var calls sync.WaitGroup
 	for seat := range t.reaches().Each() {
 		if seat != t.keys.Seat {
-			calls.Go(func() { stores[seat] = showsStoring(ctx, t.dealers[seat], height) })
+			calls.Go(func() { passed[seat] = passes(ctx, t.dealers[seat]) })
 		}
 	}
 	calls.Wait()
-	for seat, does := range stores {
+	for seat, does := range passed {
 		if does {
 			seats.Add(seat)
 		}
 	}
 	return seats
+}
+
+func givesStatus(ctx context.Context, dealer remote.Node) bool {
+	_, err := dealer.Status(ctx, remote.StatusRequest{Brief: true})
+	return err == nil
 }
 
 func showsStoring(ctx context.Context, dealer remote.Node, height uint64) bool {
@@ -145,6 +203,8 @@ func (t *term) refillSparesOf(id batch.ID, round uint64, present, holders quorum
 		}
 	}
 	spares, err := t.runSearch(dl.covers.newSearch(d, 0), id, m)
-	dl.keepSpares(round, m.Gateway, id, spares)
-	return err
+	if err != nil { // a part is not kept, since the next pass would take it for the whole
+		return err
+	}
+	return dl.putSpares(round, m.Gateway, id, spares)
 }

@@ -99,6 +99,54 @@ func TestARestartKeepsTheDebtOfSpares(t *testing.T) {
 	})
 }
 
+// refusing fails some calls at once, as a connection that is reset does.
+type refusing struct {
+	peer.Network
+	refuses func(peer.Method) bool
+}
+
+func (n refusing) Call(ctx context.Context, to peer.Addr, m peer.Method, request []byte) ([]byte, error) {
+	if n.refuses(m) {
+		return nil, code.Unavailable.Errorf("the connection was reset")
+	}
+	return n.Network.Call(ctx, to, m, request)
+}
+
+// Two wiped dealers get one spare each, and then none for 3 s. A third gets none ever, and must return all the same.
+func TestAShortCutKeepsTheDebtOfSpares(t *testing.T) {
+	t.Parallel()
+	var cut atomic.Pointer[Process]
+	var asked atomic.Int64
+	wrap := func(_ context.Context, p *Process, links peer.Network) peer.Network {
+		return refusing{links, func(m peer.Method) bool { return m == remote.Spare && cut.Load() == p && asked.Add(1) > 1 }}
+	}
+	Run(t, Options{Seats: 7, Wrap: wrap}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		must(t, r.save(time.Minute))
+		nodes[0].Crash()
+		must(t, r.saveLarge(1))
+		for i, p := range nodes[1:4] {
+			p.Wipe()
+			asked.Store(0)
+			cut.Store(p)
+			p.Start()
+			r.require("its requests for spares", func() bool { return asked.Load() > 1 })
+			time.Sleep(3 * time.Second)
+			if isReady(p) {
+				t.Fatal("it is ready without its spares")
+			}
+			if i < 2 {
+				cut.Store(nil)
+			}
+			r.require("its return", func() bool { return isReady(p) && p.Status().Voting })
+		}
+		if requests := asked.Load(); requests > 200 {
+			t.Errorf("it asked %d times for spares that could not be had", requests)
+		}
+		r.mustServe(nodes[:3]...)
+	})
+}
+
 // The dealer keeps its links and says that all is well, as in the first seconds of a hung disk, or it says nothing, as when it is paused.
 func TestWipedDealersAnswerForOneThatHasJustStalled(t *testing.T) {
 	t.Parallel()
