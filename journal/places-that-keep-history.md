@@ -33,10 +33,15 @@ A wrong, labelled folder and the right one, emptied, have the same contents. Onl
 The first idea was to accept any archive that the mark names. But the mark keeps old entries, so a stale config that names the archive from before a move would pass. Only the furthest entries count.
 They are compared no further than the node has dropped, because a data folder that is rolled back lowers the present archive's entry.
 
+That was not enough: the archive that was left tied with the new one until the next drop, and every entry tied after a wipe ([1550](bugs/1550-a-stale-config-took-the-only-copy.md)).
+A rank by volumes cannot say which of two whole archives the operator has chosen. A flag for that would change the mark's format, so the mark now forgets the archive that was left.
+
 ## Memory
 
 The data and key folders are judged once, at the start. An archive is judged with each look, since its mount may hang or come late.
 `sealed dev start` adds the setting for unerasable file systems at every start. Doing that here would have hidden the very fault, a volume that is replaced by memory, so only the founding adds this one.
+
+Judging only the folder that a setting names missed a mount beneath it ([1551](bugs/1551-memory-beneath-a-folder-passed.md)). The table of mounts would miss links, and an archive is too large to walk, so each copy is judged as it is listed.
 
 ## Storage classes
 

@@ -162,6 +162,7 @@ func New(c Config) *Archiver {
 func (a *Archiver) Run(ctx context.Context) {
 	a.warn(ctx, "could not free the room of dropped volumes", a.Store.Sweep())
 	a.warn(ctx, "this node drops no history", a.strayed)
+	a.forgetLeftArchives(ctx)
 	var loops sync.WaitGroup
 	loops.Go(func() { a.packVolumes(ctx) })
 	loops.Go(func() { a.dropVolumes(ctx) })

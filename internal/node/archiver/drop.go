@@ -130,6 +130,13 @@ func (d *dropper) drop(r *volume.Record) error {
 	if err := d.checkStillThere(r.Number); err != nil {
 		return err
 	}
+	for _, site := range d.Reader.Sites { // a folder remembers only the last copy that it has listed in memory
+		if site.IsFolder() {
+			if err := site.CheckLasts(d.loop.ctx); err != nil {
+				return err
+			}
+		}
+	}
 	// After this the catalogue is the only check on the archive, so a copy that has decayed is written again.
 	if _, err := d.catalogue.Mend(); err != nil {
 		return err

@@ -61,6 +61,38 @@ func TestNothingIsDroppedIntoAnArchiveToWhichTheNodeHasNotMoved(t *testing.T) {
 	}
 }
 
+func TestAStaleConfigLeadsNoDropIntoAnArchiveThatWasLeft(t *testing.T) {
+	for _, move := range []string{"finished", "called off"} {
+		t.Run(move, func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				var left, kept archive.Archive = newBucket(), elsewhere{newBucket()}
+				m, dropped := r.halfDropped(left)
+				reopen := func(archives ...archive.Archive) {
+					m.stop()
+					m = r.openMarked(m.fsys, 0, m.Verified(), archives...)
+					m.HotVolumes = 5 // so that no drop tells the two apart
+					m.run()
+					time.Sleep(settle)
+				}
+				reopen(left, kept)
+				if move == "called off" {
+					left, kept = kept, left
+				}
+				reopen(kept)
+				if wiped := (planner{options: new(Options), sites: []*cold.Site{{Archive: left}}}); wiped.checkHome(m.Verified()) == nil {
+					t.Error("a node that has lost its data folder would drop into the archive that it has left")
+				}
+				m = m.restart(left)
+				time.Sleep(settle)
+				m.wantDropped(dropped)
+				m = m.restart(kept)
+				time.Sleep(settle)
+				m.wantDropped(droppable)
+			})
+		})
+	}
+}
+
 func TestOnlyTheArchivesThatTookTheLastDropAreHome(t *testing.T) {
 	moved := watermark.Verified{Archives: []watermark.ReadBack{{Archive: "elsewhere", Volumes: 9}, {Archive: "bucket", Volumes: 4}}}
 	for dropped, home := range map[uint64]bool{9: false, 12: false, 4: true} {

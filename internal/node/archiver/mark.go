@@ -71,13 +71,26 @@ func (a *Archiver) saveMark(ctx context.Context, dropped uint64) {
 			mark.Archives, furthest = append(mark.Archives, r), max(furthest, r.Volumes)
 		}
 	}
-	for _, old := range a.mark.Archives { // so that a wrong entry in the config costs nothing once it is put right
+	for _, old := range a.mark.Archives { // one that is no longer listed stays until another has taken its place
 		superseded := slices.ContainsFunc(mark.Archives, func(r watermark.ReadBack) bool { return r.Archive == old.Archive }) ||
 			old.Archive == "" && furthest >= old.Volumes
 		if !superseded && a.mark.Seat == seat && len(mark.Archives) < watermark.MaxArchives {
 			mark.Archives = append(mark.Archives, old)
 		}
 	}
+	a.storeMark(ctx, mark)
+}
+
+// forgetLeftArchives notes the end of a move at the start, since a node that has dropped nothing saves no mark.
+func (a *Archiver) forgetLeftArchives(ctx context.Context) {
+	a.marking.Lock()
+	defer a.marking.Unlock()
+	a.storeMark(ctx, a.mark)
+}
+
+// storeMark makes a mark durable, without the archives that the node has left. The caller holds a.marking.
+func (a *Archiver) storeMark(ctx context.Context, mark watermark.Verified) {
+	mark = a.withoutLeft(mark)
 	if len(mark.Archives) == 0 || bytes.Equal(wire.Marshal(&mark), wire.Marshal(&a.mark)) {
 		return
 	}

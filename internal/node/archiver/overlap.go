@@ -49,6 +49,6 @@ func (a *Archiver) checkOverlap(ctx context.Context) error {
 		a.overlap.CompareAndSwap(o, nil)
 		return nil
 	}
-	return fmt.Errorf("the file %s of %v lies within %v, so clearing out the one would damage the other; "+
+	return fmt.Errorf("the file %s lies within both %v and %v, so clearing out the one would damage the other; "+
 		"give each archive a place and files of its own, with no link or mount between them: %w", o.copy.Name, o.inner, o.outer, archive.ErrUnsafe)
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/sealed/internal/storage/disk"
@@ -36,6 +37,8 @@ type Folder struct {
 	fs      disk.FS
 	dir     string
 	blocked chan struct{}
+
+	volatile atomic.Pointer[string] // the path of the last copy that List found in memory, or nil
 }
 
 // NewFolder returns the archive in dir, which is created when it is first written to.
@@ -60,17 +63,27 @@ func (f *Folder) CheckKeeps(ctx context.Context) error {
 	return err
 }
 
-// CheckLasts implements Expirer. It fails if the folder is in memory.
+// CheckLasts implements Expirer. It fails if the folder is in memory, or a copy that it has listed still is,
+// as a mount or a link at any depth can cause.
 func (f *Folder) CheckLasts(ctx context.Context) error {
 	if f.InMemory == nil {
 		return nil
 	}
-	kind, err := await(ctx, f, func() (string, error) { return f.InMemory(f.dir), nil })
-	if kind != "" {
-		return fmt.Errorf("it is on %s, which is in memory, so a restart of the machine would empty it; "+
-			"move it to a disk, or take that risk by setting allow_folders_in_memory = true: %w", kind, ErrUnsafe)
+	paths := []string{f.dir}
+	if path := f.volatile.Load(); path != nil {
+		paths = append(paths, *path)
 	}
-	return err
+	for _, path := range paths {
+		kind, err := await(ctx, f, func() (string, error) { return f.InMemory(path), nil })
+		if err != nil {
+			return err
+		}
+		if kind != "" {
+			return fmt.Errorf("%s is on %s, which is in memory, so a restart of the machine would lose it; "+
+				"move it to a disk, or take that risk by setting allow_folders_in_memory = true: %w", path, kind, ErrUnsafe)
+		}
+	}
+	return nil
 }
 
 func (f *Folder) String() string { return f.dir }
@@ -205,6 +218,9 @@ func (f *Folder) List(ctx context.Context, name string) ([]Copy, error) {
 				return nil, err
 			case !strings.HasSuffix(version, disk.DraftSuffix):
 				copies, times[version] = append(copies, Copy{name, version, info.Size()}), info.ModTime()
+				if f.InMemory != nil && f.InMemory(path) != "" {
+					f.volatile.Store(&path)
+				}
 			case !info.ModTime().IsZero() && time.Since(info.ModTime()) > staleDraft: // a new draft may have no time yet
 				_ = f.fs.Remove(path) // it only takes room
 			}

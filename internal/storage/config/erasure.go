@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"tidewater.example/sealed/internal/base/code"
 )
@@ -17,14 +19,54 @@ type FileSystemJudge func(path string) (kind string)
 // A Place is a path that a setting names, with the kind of its file system if a judge has found fault with that.
 type Place struct{ Setting, Path, Kind string }
 
-// writtenPlaces returns where the node writes. The key file may be a link, and its twins lie beside the link.
+// KeySharesDir is the folder within [Node.Dir] that holds secrets. The others hold nothing that must be erased.
+const KeySharesDir = "keyshares"
+
+// deepestMount is how far beneath the data folder a mount or a link is sought. The node's own folders go no deeper, and it ends a loop of links.
+const deepestMount = 4
+
+// writtenPlaces returns where the node writes. The key file may be a link, and its twins and its watermark lie beside the link.
 func (n *Node) writtenPlaces() []Place {
-	return []Place{{Setting: "dir", Path: n.Dir}, {Setting: "key", Path: filepath.Dir(n.Key)}, {Setting: "key", Path: n.Key}}
+	folder := filepath.Dir(n.Key)
+	places := []Place{{Setting: "dir", Path: n.Dir}, {Setting: "key", Path: folder}, {Setting: "key", Path: n.Key}}
+	entries, _ := os.ReadDir(folder) // whoever uses the folder will meet the error
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), filepath.Base(n.Key)+".") {
+			places = append(places, Place{Setting: "key", Path: filepath.Join(folder, entry.Name())})
+		}
+	}
+	return places
+}
+
+// placesBeneath returns the folders and links within a part of the data folder, since each may lead to another file system.
+// It leaves out an archive, whose mount may hang.
+func (n *Node) placesBeneath(folder string, depth int) (places []Place) {
+	if depth == 0 {
+		return nil
+	}
+	entries, _ := os.ReadDir(folder) // it may be a link to a file, or not be there yet
+	for _, entry := range entries {
+		path := filepath.Join(folder, entry.Name())
+		if entry.Type()&(os.ModeDir|os.ModeSymlink) != 0 && !n.isArchive(path) {
+			places = append(places, Place{Setting: "dir", Path: path})
+			places = append(places, n.placesBeneath(path, depth-1)...)
+		}
+	}
+	return places
+}
+
+func (n *Node) isArchive(path string) bool {
+	path, _ = filepath.Abs(path)
+	return slices.ContainsFunc(n.Archives, func(archive string) bool {
+		archive, _ = filepath.Abs(archive)
+		return archive == path
+	})
 }
 
 // FindUnerasable returns the first place from which the node's secrets cannot be erased, or nil.
 func (n *Node) FindUnerasable(judge FileSystemJudge) *Place {
-	places := n.writtenPlaces()
+	shares := filepath.Join(n.Dir, KeySharesDir)
+	places := slices.Concat(n.writtenPlaces(), []Place{{Setting: "dir", Path: shares}}, n.placesBeneath(shares, deepestMount-1))
 	if _, err := os.Stat(n.FoundingKey); err == nil {
 		places = append(places, Place{Setting: "founding_key", Path: n.FoundingKey})
 	}

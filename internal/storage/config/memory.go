@@ -12,7 +12,7 @@ const AllowInMemory = "allow_folders_in_memory"
 // CheckDurability refuses a node whose data or key would not outlast a restart of its machine, unless its operator
 // has taken that risk. It leaves the archives alone, because their mounts may hang. They are judged before each drop.
 func (n *Node) CheckDurability(inMemory FileSystemJudge, log *slog.Logger) error {
-	place := firstFaulty(n.writtenPlaces(), inMemory)
+	place := firstFaulty(append(n.writtenPlaces(), n.placesBeneath(n.Dir, deepestMount)...), inMemory)
 	switch {
 	case place == nil:
 		return nil

@@ -2,6 +2,7 @@ package config
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,6 +29,34 @@ func TestANodeRefusesAFolderInMemory(t *testing.T) {
 		}
 		if err := check("allow_folders_in_memory = true\n"); err != nil {
 			t.Errorf("with %s in memory, and the setting: %v", inMemory, err)
+		}
+	}
+}
+
+func TestAFileSystemBeneathANodesFoldersIsJudgedToo(t *testing.T) {
+	top := t.TempDir()
+	var n Node
+	n.Dir, n.Key, n.Archives = filepath.Join(top, "data"), filepath.Join(top, "key"), []string{filepath.Join(top, "data/archive")}
+	for _, folder := range []string{"history/log", "keyshares", "archive"} {
+		if err := os.MkdirAll(filepath.Join(n.Dir, folder), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, link := range []string{"data/engine", "key.mark"} {
+		if err := os.Symlink(n.Dir, filepath.Join(top, link)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for path, want := range map[string]struct{ kept, secret bool }{
+		"data/history": {kept: true}, "data/history/log": {kept: true}, "data/engine": {kept: true},
+		"data/keyshares": {true, true}, "key.mark": {true, true}, "data/archive": {},
+	} {
+		judge := func(asked string) string { return map[string]string{filepath.Join(top, path): "tmpfs"}[asked] }
+		if err := n.CheckDurability(judge, slog.New(slog.DiscardHandler)); (err != nil) != want.kept {
+			t.Errorf("with %s in memory: %v", path, err)
+		}
+		if place := n.FindUnerasable(judge); (place != nil) != want.secret {
+			t.Errorf("with %s unerasable: %v", path, place)
 		}
 	}
 }
