@@ -155,7 +155,13 @@ func TestANodeGoesOnBesideASectorThatCannotBeWritten(t *testing.T) {
 }
 
 func TestAnotherKindOfKeyIsNotTakenForALostOne(t *testing.T) {
+	record := filepath.Join(t.TempDir(), "spare")
+	if err := disk.Replace(disk.OS, record, bytes.Repeat([]byte{0xa5}, 200)); err != nil {
+		t.Fatal(err)
+	}
+	spare, _ := os.ReadFile(record)
 	for content, refused := range map[string]bool{
+		string(spare): true, string(bytes.Repeat([]byte{0xa5}, 12<<10)): true,
 		"# public key: 00\n" + string(config.SigningSeed.Line([32]byte{1})): true, string(config.MemberSeed.Line([32]byte{1})): true,
 		`{"version": 1, "name": "the genesis of a ledger"}`: true, "junk": false, string(bytes.Repeat([]byte{0xa5}, 200)): false,
 	} {
@@ -165,7 +171,7 @@ func TestAnotherKindOfKeyIsNotTakenForALostOne(t *testing.T) {
 		}
 		k := &Keeper{Config: Config{Files: Files{KeyFS: disk.OS, Key: path}, Log: slog.New(slog.DiscardHandler)}}
 		if _, err := k.loadKeyFile(); (err != nil) != refused {
-			t.Errorf("a file with %q gives %v", content, err)
+			t.Errorf("a file with %.80q gives %v", content, err)
 		}
 	}
 }

@@ -30,8 +30,11 @@ const SpareName = "spare"
 
 const checksumSize = 8
 
+// maxKeyFile is well above the size of any key file, which is under 3 KB, and below that of a watermark.
+const maxKeyFile = 8 << 10
+
 // ErrOtherKind means that a file is no lost key of a node, and must not be replaced as one.
-var ErrOtherKind = errors.New("it is a file of text, such as a gateway's or a member's key, and not a node's key file")
+var ErrOtherKind = errors.New("it is another kind of file, such as a gateway's or a member's key, and not a node's key file")
 
 func twice(content []byte) []byte {
 	sum := digest.Sum(digest.KeyFile, content)
@@ -123,7 +126,7 @@ func readKeyFile(fsys disk.FS, path string) (f *ratchet.File, whole bool, good i
 	if len(data) > 0 && len(bytes.Trim(data, "\x00")) == 0 {
 		return nil, false, 0, fmt.Errorf("%s: %w", path, disk.ErrBlank)
 	}
-	if isText(data) {
+	if len(data) > maxKeyFile || isText(data) || isRecord(fsys, path) {
 		return nil, false, 0, fmt.Errorf("%s: %w", path, ErrOtherKind)
 	}
 	return nil, false, 0, fmt.Errorf("%s is damaged, or is not a node's key file: %w", path, disk.ErrCorrupt)
@@ -137,6 +140,13 @@ func isText(data []byte) bool {
 	defer clear(content)
 	isControl := func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }
 	return len(content) >= least && utf8.Valid(content) && !bytes.ContainsFunc(content, isControl)
+}
+
+// isRecord reports whether a file has the checksum of [disk.Replace], as a node's other small files do, and its key file does not.
+func isRecord(fsys disk.FS, path string) bool {
+	content, err := disk.Read(fsys, path)
+	clear(content)
+	return err == nil
 }
 
 // Gone reports whether an error of ReadKeyFile says that the key is lost. Any other may pass.
