@@ -4,7 +4,7 @@
 
 **Found by.** An independent tester, a model, on real processes.
 
-**How it showed.** With `key` naming a copy of a deposit or a watermark, a node ran as one that has lost its key. A reset would have overwritten that file.
+**How it showed.** With `key` naming a binary file, a node ran as one that has lost its key. A reset would have overwritten that file.
 
 **Cause.** [1543](1543-a-node-took-another-kind-of-key-for-its-own.md) refused only text.
 
@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What is left.** Another program's binary file of up to 8 KiB passes for a damaged key.
+**What is left.** Any other binary file of up to 8 KiB, such as a member's checkpoint, passes for a damaged key.
 
 **Tests.** `TestAnotherKindOfKeyIsNotTakenForALostOne`.
