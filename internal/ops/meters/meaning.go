@@ -85,6 +85,8 @@ var (
 	production  = regexp.MustCompile(`(?i)export|f(ee|e)d.?in|generat|produc|inject|to.?(the )?grid|einspeis|erzeug|teruglever`)
 	// outward has the other words for feeding in, and the points of the compass, which are the direction of a roof.
 	outward = regexp.MustCompile(`(?i)^(out|outbound|outgoing|outflow|reverse|sell|sold|a-|-a|n/?a|-+|((north|south|east|west)[- ]?)+)$`)
+	pair    = regexp.MustCompile(`(?i)^[\pL-]+( ?[/&+] ?|-| and | und )[\pL-]+( meter)?$`)
+	denial  = regexp.MustCompile(`(?i)\b(no|non|not|without|excl\w*|ohne|keine?)\b`)
 	running = regexp.MustCompile(`(?i)cumul|kumul|z(ä|ae)hlerstand|register.?read|meter.?index|reactive|blind`)
 
 	// obisCode gives the medium, the quantity and the kind of measurement of a code of IEC 62056, such as 1-0:2.8.0 or 1.0.2.8.0.255.
@@ -98,12 +100,14 @@ func isOutward(cell string) bool {
 	if obisCode.MatchString(cell) {
 		return !hasOtherCode(cell)
 	}
-	return outward.MatchString(cell) || production.MatchString(cell) && !running.MatchString(cell)
+	return outward.MatchString(cell) || production.MatchString(cell) && !consumption.MatchString(cell) && !countsOtherwise(cell)
 }
 
-// countsOtherwise passes a cell that names both flows, as the type of a meter does.
+// countsOtherwise passes a cell that only lists both flows, as the type of a meter does.
 func countsOtherwise(cell string) bool {
-	return consumption.MatchString(cell) && !production.MatchString(cell) || running.MatchString(cell) || hasOtherCode(cell)
+	listsBoth := production.MatchString(cell) && pair.MatchString(cell)
+	isDenied := production.MatchString(cell) && denial.MatchString(cell)
+	return consumption.MatchString(cell) && !listsBoth || isDenied || running.MatchString(cell) || hasOtherCode(cell)
 }
 
 // hasOtherCode passes only electricity (1) that is exported (2), and counted within a period (9 or 29). 2.8.0 is the meter's running count.

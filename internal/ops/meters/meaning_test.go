@@ -13,8 +13,8 @@ func TestAColumnThatChangesAReadingsMeaningIsRefused(t *testing.T) {
 		{"powerOfTenMultiplier|scaler", "0", "3|1|-1"},
 		{"OBIS|obis_code|register|channel|direction", "1-1:2.29.0|2.9.0|1.0.2.29.0.255", "1.8.0|2.8.0|1-0:2.8.1*255|1-1:1.29.0|1.0.1.8.0.255|7-0:2.29.0"},
 		{"code", "1-1:2.29.0|1.8.0", "1-0:1.8.0|1-0:2.8.0"},
-		{"direction|Energy flow|Richtung", "export|OUT|A-|Einspeisung|to grid|south-west", "in|IN|A+|I|delivered|received|Bezug|net"},
-		{"type|reading_type", "interval|Import/export meter|PV", "in|cumulative|Zählerstand|Electric usage"},
+		{"direction|Energy flow|Richtung", "export|OUT|A-|Einspeisung|to grid|south-west", "in|IN|A+|I|delivered|received|Bezug|net|import (export excluded)|import/export|non-export"},
+		{"type|reading_type", "interval|Import/export meter|PV", "in|cumulative|Zählerstand|Electric usage|import (export excluded)"},
 		{"status|Quality|reading_status", "ok|valid|estimated|default|no error|A", "invalid|MISSING|NO_DATA|meterFault|not valid|ungültig"},
 		{"note", "roof|a missing tile was replaced", "missing|no data|meter offline"},
 		{"valid|is_valid", "true|1|yes", "false|0|N"},
@@ -55,6 +55,21 @@ func TestATitleThatChangesTheReadingsMeaningIsRefused(t *testing.T) {
 		_, err := Parse([]byte(title+"\nmember,start,delivered_wh\nelm,2027-06-01T12:00:00Z,150\n"), Format{Interval: time.Hour})
 		if (err == nil) != isSound {
 			t.Errorf("%q gives %v", title, err)
+		}
+	}
+}
+
+func TestAPriceHidesNoUnitAndNoFlow(t *testing.T) {
+	const row = "\nelm,2027-06-01T12:00:00Z,6,7\n"
+	titled := func(title string) string { return title + "\nmember,start,delivered_wh,meter" + row }
+	beside := func(column string) string { return "member,start,Delivered/Wh," + column + row }
+	for file, isSound := range map[string]bool{
+		titled("Values in kWh (prices in EUR)"): false, titled("Energy / kWh"): false, titled("Readings in kWh for cost centre 12"): false, titled("8 ct/kWh; values in kWh"): false,
+		titled("Prices in EUR/kWh"): true, titled("Price: 0.08 per kWh"): true, titled("Tariff 0.08 €/kWh"): true, titled("kWh price 8 ct"): true, titled("Values in Wh (prices in ct / kWh)"): true,
+		beside("Received/kWh"): false, beside("Export / kWh"): false, beside("Feed-in (ct/kWh)"): true, beside("export_eur_per_kwh"): true, beside("Export rate/kWh"): true,
+	} {
+		if _, err := Parse([]byte(file), Format{Interval: time.Hour}); (err == nil) != isSound {
+			t.Errorf("%q gives %v", file, err)
 		}
 	}
 }

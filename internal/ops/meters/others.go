@@ -85,7 +85,7 @@ var (
 	// spelledUnits are those that checkUnits does not look for in every column.
 	spelledUnits = regexp.MustCompile(`^w$|watt`)
 	// statedUnit finds a unit in a title or a remark.
-	statedUnit = regexp.MustCompile(`(?i)\b(?:units?|einheit|in|are)\W+([kmg]?wh|[km]w)\b|(?:^|[(\[]|[a-z:] )([kmg]?wh)\b`)
+	statedUnit = regexp.MustCompile(`(?i)\b(?:units?|einheit|in|are)\W+([kmg]?wh|[km]w)\b|(?:^|[(\[]|/ ?|[a-z:] )([kmg]?wh)\b`)
 )
 
 var zoneShape = regexp.MustCompile(`^(UTC|GMT|[A-Z]{1,3}T$|[A-Z][a-z]+/[A-Z]|[-+]\d\d:)`)
@@ -148,9 +148,8 @@ func isEndOf(r *row, cell string) bool {
 // checkUnits refuses a record in which a cell is another unit than the energy's, unless that cell is plainly about another column.
 func (t *table) checkUnits(r *record, isReading bool) error {
 	for column, cell := range r.cells {
-		if !isReading && statedUnit.MatchString(cell) && !priceName.MatchString(cell) {
-			found := statedUnit.FindStringSubmatch(cell)
-			cell = found[1] + found[2]
+		if !isReading {
+			cell = unitIn(cell)
 		}
 		if len(cell) > len("[kvarh]") || isReading && t.isRead(column) || t.confirms(Columns) {
 			continue
@@ -160,6 +159,15 @@ func (t *table) checkUnits(r *record, isReading bool) error {
 		}
 	}
 	return nil
+}
+
+// unitIn returns the unit that a cell of a title or a remark states of something other than a price, or else the rest of the cell.
+func unitIn(cell string) string {
+	cell = priceUnit.ReplaceAllString(cell, "")
+	if found := statedUnit.FindStringSubmatch(cell); found != nil {
+		return found[1] + found[2]
+	}
+	return cell
 }
 
 // statesOwnUnit reports whether a record has the energy's unit in the energy's column, or just after it.

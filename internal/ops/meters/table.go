@@ -123,8 +123,15 @@ func letters(cell string) string {
 // oppositeFlow matches a column beside which "delivered" may be what the grid delivered, as North American and Dutch meters have it.
 var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?$|(received|returned|export|feedin|inject|einspeisung).*wh|wh.*(received|returned)`)
 
-// priceName matches a column of money, which may well name a flow and a unit.
-var priceName = regexp.MustCompile(`(?i)price|preis|cost|(/|per)[ _-]?[km]?wh`)
+// perUnit is the unit of a price. A slash alone does not make one, since Received/kWh is how physics heads a column of energy.
+const perUnit = `(?:(?:[\d\p{Sc}]|(?:\b|_)(?:euros?|eur|usd|gbp|chf|[acn][auz]d|[dns][eko]k|pln|czk|ct|cents?|c|p|rp|kr|prices?|costs?|tariff?|rate)|preis) ?/|(?:\b|_)p(?:er|ro))[ _-]?[km]?wh`
+
+var (
+	// priceName matches a column of money, which may well name a flow and a unit.
+	priceName = regexp.MustCompile(`(?i)price|preis|cost|` + perUnit)
+	// priceUnit matches the part of a title in which a unit is that of a price.
+	priceUnit = regexp.MustCompile(`(?i)` + perUnit + `|^[km]?wh[ -](?:price|preis)|(?:price|preis)s? ?\([km]?wh\)`)
+)
 
 // checkFlow refuses "delivered" beside the energy of the opposite flow. A name with no unit, such as "received", is that only if it heads numbers.
 func (t *table) checkFlow() error {
