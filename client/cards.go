@@ -136,7 +136,7 @@ func (m *Member) pastLostCards(now time.Time) time.Time {
 			retiredBy = t
 		}
 		if m.keysOf(card.Sign) == nil {
-			return retiredBy.Add(keyLead)
+			return retiredBy.Add(KeyLead)
 		}
 	}
 	return time.Time{}

@@ -180,11 +180,11 @@ func TestAnOfferThatItsMakerSignsAgainIsTheSameOrder(t *testing.T) {
 func TestAnAcceptanceThatCameTooLateDoesNotStandInAWithdrawalsWay(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t)
-	m, _ := g.start(g.install(1))
+	m, _ := g.start(g.installWith(g.idleOffice()))
 	for expiry, want := range map[time.Duration]error{-time.Minute: nil, time.Hour: client.ErrReplayed} {
 		offer := g.offerToAnn(time.Now().Add(expiry))
 		g.saveOffer(g.install(1), offer)
-		if _, err := m.Withdraw(within(t, ample), offer.Reference()); !errors.Is(err, want) {
+		if _, err := g.withdrawDefinitely(m, offer.Reference()); !errors.Is(err, want) {
 			t.Errorf("with an offer that expires in %v, the withdrawal gives %v", expiry, err)
 		}
 	}

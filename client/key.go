@@ -19,9 +19,9 @@ const (
 	// MaxKey is the length in bytes of the longest key of an order.
 	MaxKey = 1024
 
-	// keyLead is how far a key may be dated ahead of the ledger. No card saves a key that is dated later
+	// KeyLead is how far a key may be dated ahead of the ledger. No card saves a key that is dated later
 	// than its own retirement plus this, so later keys need not ask that card. See docs/spec/order-keys.md.
-	keyLead = 10 * time.Minute
+	KeyLead = 10 * time.Minute
 
 	keyPrefix     = "at:"
 	keyTimeLayout = "2006-01-02T15:04:05Z"
@@ -154,11 +154,11 @@ func (k orderKey) birth() uint32 {
 func (k orderKey) ripeAt(t time.Time) bool { return !k.dated || !t.Before(k.ripens()) }
 
 // ripens returns the earliest time at which a dated key is ripe.
-func (k orderKey) ripens() time.Time { return k.time.Add(-keyLead) }
+func (k orderKey) ripens() time.Time { return k.time.Add(-KeyLead) }
 
 func (k orderKey) errTooEarly(clock string, now time.Time) error {
 	return code.TooEarly.Errorf("the key is dated %s, which is over %v after %s, %s; date a key by when its order is made, and not by its delivery",
-		k.time.Format(keyTimeLayout), keyLead, clock, now.UTC().Format(keyTimeLayout))
+		k.time.Format(keyTimeLayout), KeyLead, clock, now.UTC().Format(keyTimeLayout))
 }
 
 // CheckKey reports, with no call, whether a bare key can be used now. It fails with ErrMalformed, or with

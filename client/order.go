@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/fate"
 )
 
@@ -29,7 +30,8 @@ type Order struct {
 	// passed. Its error is returned only once the key is proven to have no trade.
 	Check func(ctx context.Context) error
 
-	accepts *fate.Offer // or nil; a trade that accepts this offer is the order, whichever key of its maker signed it
+	accepts *fate.Offer        // or nil; a trade that accepts this offer is the order, whichever key of its maker signed it
+	drafted func(*share.Draft) // or nil; is given each draft before it is sent
 }
 
 func (o *Order) checkFields() error {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/storage/queue"
 )
 
@@ -153,7 +154,12 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 	case e.bodyLost:
 		a.err = errBodyLost
 	default:
-		a.receipt, a.repeated, a.err = e.place(ctx, m, e.order(m))
+		order, assignedElsewhere := e.order(m), false
+		if e.Offer != nil && e.key == e.Offer.Reference {
+			order.drafted = func(d *share.Draft) { assignedElsewhere = o.assign(e.key, d) || assignedElsewhere }
+		}
+		a.receipt, a.repeated, a.err = e.place(ctx, m, order)
+		a.repeated = a.repeated || a.receipt != nil && assignedElsewhere // that call is told that it was the first
 	}
 	if a.receipt == nil {
 		a.err = m.unlessOwnKey(before, a.err)
@@ -188,7 +194,7 @@ func (e *entry) withdraw(ctx context.Context, m *Member) (*Receipt, error) {
 		if err != nil && !errors.Is(err, code.LostKey) { // the key itself can be ended all the same
 			return receipt, err
 		} else if receipt != nil {
-			return receipt, code.Replayed.Errorf("the offer was accepted by trade %v, so that cannot be withdrawn", receipt.ID)
+			return receipt, errAcceptanceBinds(receipt)
 		}
 	}
 	return m.Withdraw(ctx, key)

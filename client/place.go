@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
 	"tidewater.example/sealed/internal/protocol/committee"
+	"tidewater.example/sealed/internal/protocol/fate"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/sale"
 	"tidewater.example/sealed/internal/storage/oldrefs"
@@ -49,18 +50,41 @@ func (m *Member) Outcome(ctx context.Context, o Order) (*Receipt, error) {
 // are still in flight or queued. It saves a trade that binds nobody, and returns the receipt of that, or of an acceptance that
 // was saved under the key too late to count.
 //
-// If the order has won, the error is ErrReplayed, with the receipt of its trade. Other errors are as for Place.
+// If the order has won, the error is ErrReplayed, with the receipt of its trade. So it is if the key has a late acceptance, and another
+// key has accepted that offer in time. Only an office can rule that out, so with none the error is ErrUnknownFate. Other errors are as for Place.
 func (m *Member) Withdraw(ctx context.Context, key string) (*Receipt, error) {
-	receipt, err := (&placement{member: m, order: emptyOrder(key), intent: toEnd}).run(ctx)
+	ctx, stop := m.calls.Timed(ctx)
+	defer stop()
+	p := &placement{member: m, order: emptyOrder(key), intent: toEnd}
+	receipt, err := p.run(ctx)
 	switch {
 	case receipt == nil:
 		return nil, err
+	case p.missed != nil:
+		return m.unlessAcceptedElsewhere(ctx, *p.missed, receipt)
 	case errors.Is(err, code.Ended):
 		return receipt, nil
 	case errors.Is(err, code.Replayed):
 		return receipt, code.Replayed.Errorf("the order was saved as trade %v, which binds, so it cannot be withdrawn", receipt.ID)
 	}
 	return receipt, err
+}
+
+// unlessAcceptedElsewhere answers the withdrawal of a key whose trade fails to accept an offer. If another key has
+// accepted that offer, this key's caller gets that receipt and relies on the deal, so the order is not withdrawn.
+func (m *Member) unlessAcceptedElsewhere(ctx context.Context, offer fate.Offer, own *Receipt) (*Receipt, error) {
+	earlier, _, err := m.acceptedElsewhere(ctx, offer)
+	switch {
+	case err != nil:
+		return nil, err
+	case earlier != nil:
+		return earlier, errAcceptanceBinds(earlier)
+	}
+	return own, nil
+}
+
+func errAcceptanceBinds(r *Receipt) error {
+	return code.Replayed.Errorf("the offer was accepted by trade %v, so that cannot be withdrawn", r.ID)
 }
 
 // emptyOrder returns one whose trade is only to fill its key's slot.
@@ -103,6 +127,7 @@ type placement struct {
 	listed bool           // the key has been held against the list of old references
 	proved bool           // the call has proved the tip, so a refusal is not for want of news
 	drafts []*share.Draft // that the call has sent
+	missed *fate.Offer    // which the key's trade fails to accept, if the intent is toEnd
 }
 
 // A refusal is an error that the SDK has decided on. Any other comes from a call that failed.
@@ -313,6 +338,9 @@ func (p *placement) fillSlot(ctx context.Context, b basis) (*Receipt, error) {
 	draft, refused := p.draft(ctx, b)
 	if refused == nil {
 		p.drafts = append(p.drafts, draft)
+		if p.order.drafted != nil {
+			p.order.drafted(draft)
+		}
 		return m.saveUnder(ctx, &Draft{trade: draft}, b.number(), false)
 	}
 	saved, err := m.savedOrAbsent(ctx, p.id) // an earlier call may not have been refused

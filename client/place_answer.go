@@ -130,6 +130,7 @@ func (p *placement) judgeAcceptance(saved *Receipt, f finding, counterparty stri
 	case !isAcceptance:
 		return nil, false
 	case p.intent == toEnd && !acceptance.Counts(saved.Time, f.trade.To.Sign):
+		p.missed = &acceptance.Offer
 		return errEnded(saved.ID, "it accepts an offer too late, or one that is not validly signed"), true
 	case isOrder && !f.trade.To.Sign.Verify(acceptance.Digest(), acceptance.Signature):
 		return code.BadOffer.Errorf("trade %v counts for nothing, because its offer is not signed with the key that %s held then; "+

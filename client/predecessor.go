@@ -36,5 +36,5 @@ func (m *Member) checkPredecessor(key orderKey) error {
 		slots = append(slots, fmt.Sprint(keys.Slot(old.Ledger, key.birth(), key.text).ID()))
 	}
 	return code.LostKey.Errorf("the order may have been saved on the ledger before this one, as trade %s. Ask the office whether it has salvaged that trade. "+
-		"Give a new order a key that is dated after %s, or one that contains %q", strings.Join(slots, " or "), old.Ended().Add(keyLead).Format(keyTimeLayout), mark)
+		"Give a new order a key that is dated after %s, or one that contains %q", strings.Join(slots, " or "), old.Ended().Add(KeyLead).Format(keyTimeLayout), mark)
 }

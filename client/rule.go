@@ -86,7 +86,7 @@ func cardsToAsk(retired []retiredCard, own Card, key orderKey, first PublicKey) 
 func errLostKey(c retiredCard, key orderKey) error {
 	advice := "give a new order a dated key, as `sealed key` prints, or set first_card"
 	if key.dated {
-		advice = "date a new order after " + c.retiredAt.Add(keyLead).Format(keyTimeLayout)
+		advice = "date a new order after " + c.retiredAt.Add(KeyLead).Format(keyTimeLayout)
 	}
 	return code.LostKey.Errorf("the order may have been saved with the member's former key %v, which this profile lacks. "+
 		"Put that key in the profile's folder former, or ask the counterparty or the office whether the order was saved; %s", c.Sign, advice)

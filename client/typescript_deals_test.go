@@ -162,6 +162,7 @@ func TestTypeScriptAcceptsAnOfferOnce(t *testing.T) {
 	g.saveOffer(g.install(ann), savedLate)
 	ts.answers(g, accepting(profile, "", savedLate), 4, code.ExpiredOffer)
 	ts.answers(g, task{Profile: profile, Verb: "withdraw", Key: savedLate.Reference()}, 4, "")
+	ts.answers(g, task{Profile: g.install(ann), Verb: "withdraw", Key: savedLate.Reference()}, 0, code.Unavailable)
 	ts.answers(g, accepting(g.install(ann), client.NewKey(), expired), 0, code.Unavailable)
 
 	// A replaced key ends its offers, and leaves its deals standing.

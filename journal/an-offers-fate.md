@@ -24,7 +24,7 @@ An acceptance can be saved under any key, so no look-up of a slot shows that non
 A controller's list would not either. So the code is `unavailable`, and Go adds `ErrUnknownFate`. The same run showed that answering 503 to every conflict in the outbox refuses callers of a healthy ledger, so `replayed` stays where the ledger proves the key empty.
 
 **A loss has no lower bound.** The office can say when the trades that it lacks were saved, but a deal's ID holds only the expiry. So one write-off would leave every later offer `unknown` for ever.
-The agent therefore notes when it made each offer, by the pledge's block, which a lost disk cannot move later. A taker has no such time, and gets `unavailable` for a late acceptance until the trades return.
+The agent therefore notes when it made each offer, which a lost disk must not move later. I first took the pledge's block, but the command may have signed the same offer before that ([1654](bugs/1654-a-pledge-dated-an-older-offer.md)). A taker has no such time, and gets `unavailable` for a late acceptance until the trades return.
 
 ## A second key
 

@@ -61,7 +61,7 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })
 	t.Run("keys beside a dead gateway", func(t *testing.T) {
 		gateway, err := c.Named("g1")
-		must(t, err)
+		must(t, err, c.Start(c.Offices()...)) // the last scene has killed them, and a new agent signs no offer until one answers
 		enrollAndReplaceTheKey(t, c, "barn", gateway...)
 	})
 }
@@ -321,7 +321,8 @@ func TestAnotherRequestUnderItsKeyTakesNoAcceptancePastTheLimits(t *testing.T) {
 	taker.call(202, "POST /v1/trades?to=nobody&wait=0", key, "x")
 	taker.setLimits("max_wh_per_quarter = 5999")
 	for _, key := range []string{key, queued} { // with no ledger, either may be the repeat of a saved acceptance
-		if problem := taker.refuses(503, "unavailable", "POST /v1/deals?wait=0", key, offer); !strings.Contains(problem.Message, "over_limit") {
+		problem := taker.refuses(503, "unavailable", "POST /v1/deals?wait=0", key, offer)
+		if !strings.Contains(problem.Message, "over_limit") || !strings.Contains(problem.Message, "max_wh_per_quarter is 5999") {
 			t.Errorf("the acceptance is refused with %q", problem.Message)
 		}
 	}

@@ -9,7 +9,7 @@ import type { Address, Keys } from "./keys.js";
 import { acceptanceIn, acceptanceOf, type Offer, offerDigest, signOffer } from "./offer.js";
 import { type Office, ranked } from "./offices.js";
 import { ensureNotQuoted, formatTime, keyTime, parseOrderKey } from "./orderkey.js";
-import type { Orders, Placed } from "./orders.js";
+import type { Offered, Orders, Placed } from "./orders.js";
 import type { Proofs } from "./proofs.js";
 import type { Reader } from "./reading.js";
 import type { RosterView } from "./rosterview.js";
@@ -124,8 +124,14 @@ export class Deals {
     }
   }
 
+  /** Refuses to withdraw a key whose trade fails to accept an offer, if another key has accepted it. This key's caller gets that receipt, and relies on the deal. */
+  async ensureUnaccepted(offer: Offered, rest: Deadline) {
+    const first = await this.#acceptedElsewhere(offer, rest);
+    if (first) throw new FinalError("replayed", "that accepted the offer, so it cannot be withdrawn", first);
+  }
+
   /** An offer can be accepted under any number of keys, and only an office knows of them all. It throws unavailable if none can say. */
-  async #acceptedElsewhere(offer: Offer, rest: Deadline): Promise<Placed | undefined> {
+  async #acceptedElsewhere(offer: Offered, rest: Deadline): Promise<Placed | undefined> {
     let failure: unknown = "the member knows of no office; give it the option offices";
     try {
       const offices = ranked(this.offices(), offer.taker);
@@ -144,10 +150,10 @@ export class Deals {
     );
   }
 
-  async #ask(office: Office, offer: Offer, rest: Deadline, untried: number): Promise<{ first?: Placed }> {
+  async #ask(office: Office, offer: Offered, rest: Deadline, untried: number): Promise<{ first?: Placed }> {
     const tip = await this.headers.prove(rest);
     const owner = (await this.rosters.atTip(tip.roster, rest)).address(office.member ?? OFFICE, tip.roster.number);
-    const question = { ledger: offer.ledger, through: tip.first + tip.trades - 1, deal: offer.deal };
+    const question = { ledger: hex(this.proofs.verifier.ledger), through: tip.first + tip.trades - 1, deal: offer.deal };
     const word = await askOffice(office, { own: this.keys, office: owner.sign }, question, rest, untried);
     const named = offer.kind === "deal" ? word.acceptance : word.ending;
     if (named) {
@@ -164,7 +170,7 @@ export class Deals {
   }
 
   /** Reports whether a trade accepts an offer, whichever key of its maker has signed that. */
-  #accepts(offer: Offer, trade: Trade): boolean {
+  #accepts(offer: Offered, trade: Trade): boolean {
     const acceptance = acceptanceIn(trade, this.proofs.verifier.ledger);
     return !!acceptance?.signed && equal(acceptance.digest, offerDigest(offer));
   }

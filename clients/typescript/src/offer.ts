@@ -47,8 +47,9 @@ export function acceptanceIn({ body, to }: { body: Bytes; to: { sign: Bytes } },
   const read = claimsDeal(body) && decodeBody(body);
   if (!read || (read.kind !== "deal" && read.kind !== "cancel")) return undefined;
   const deadline = read.kind === "cancel" ? read.cancelBy : read.terms.expires;
-  const digest = offerDigest({ kind: read.kind, deal: dealId(ledger, read.terms), deadline });
-  return { digest, deadline, signed: verify(to.sign, digest, read.signature) };
+  const offered = { kind: read.kind, deal: dealId(ledger, read.terms), deadline };
+  const digest = offerDigest(offered);
+  return { ...offered, digest, signed: verify(to.sign, digest, read.signature) };
 }
 
 /** Checks all but the signature, which sign gives. */

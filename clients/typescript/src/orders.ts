@@ -9,7 +9,7 @@ import { FinalError, oldLedger } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { Headers } from "./headers.js";
 import { type Address, Keys, Role, sameAddress, slotId } from "./keys.js";
-import { acceptanceIn } from "./offer.js";
+import { acceptanceIn, type Offer } from "./offer.js";
 import { OldReferences } from "./oldrefs.js";
 import type { Options } from "./options.js";
 import { ensureNotQuoted, KEY_LEAD_MS, type OrderKey, parseOrderKey } from "./orderkey.js";
@@ -34,6 +34,9 @@ export interface Order {
 /** The receipt of an order. It is repeated if an earlier call saved the trade. */
 export type Placed = Receipt & { readonly repeated: boolean };
 
+/** What an office is asked about. It stays the same when the maker signs the offer again. */
+export type Offered = Pick<Offer, "kind" | "deal" | "deadline" | "taker">;
+
 /** An order or a withdrawal, which has no counterparty. */
 type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefined }) & {
     /** May refuse a new draft, by the counterparty's address. The refusal is thrown only once the key's slot has then been found empty. */
@@ -42,6 +45,8 @@ type Intent<Key = OrderKey> = { key: Key } & (Omit<Order, "key"> | { to?: undefi
     asking?: boolean;
     /** Knows a trade for this order though its body differs, as when a maker has signed one offer with two keys. */
     is?: (trade: Trade, receipt: Receipt) => boolean;
+    /** May refuse a withdrawal whose key has a trade that fails to accept an offer. */
+    missed?: (offer: Offered) => Promise<void>;
   };
 
 /** Ends the search of Orders.outcome, in place of a draft. */
@@ -314,7 +319,10 @@ export class Orders {
     if (typeof verdict !== "object" || !equal(trade.author, address.sign)) throw ended(receipt);
     if (!receipt.repeated && order.to !== undefined) return receipt;
     const acceptance = order.to === undefined && acceptanceIn(trade, this.proofs.verifier.ledger);
-    if (acceptance && (!acceptance.signed || receipt.time >= acceptance.deadline)) throw ended(receipt); // so the withdrawal has its way
+    if (acceptance && (!acceptance.signed || receipt.time >= acceptance.deadline)) {
+      await order.missed?.({ ...acceptance, taker: verdict.author });
+      throw ended(receipt); // so the withdrawal has its way
+    }
     const sameParty = order.to !== undefined && (await this.#nameOf(order.to, rest)) === verdict.to;
     if (sameParty && (order.is?.(trade, receipt) || equal(bodyOf(order, address, trade.to), trade.body))) return receipt;
     throw new FinalError("replayed", "that binds, with another counterparty or body; a new order needs a new key", receipt);

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"tidewater.example/sealed/client"
@@ -37,22 +38,31 @@ func (a *Agent) accept(ctx context.Context, in *acceptInput) (*outcome, error) {
 		return nil, err
 	}
 	key := bareOf(in.Key)
-	if other, busy := a.accepting.LoadOrStore(request.Offer.Reference, key); !busy {
+	other, busy := a.accepting.LoadOrStore(request.Offer.Reference, key)
+	if !busy {
 		defer a.accepting.Delete(request.Offer.Reference)
 	} else if other != key {
 		request.Reference = cmp.Or(key, request.Reference)
 		return a.lookUpOr(ctx, request, leastLookup, errBeingAccepted)
+	}
+	var waiter *client.Waiter // of requests with no key that come together, only the oldest can be the first
+	if key == "" && !busy {
+		waiter = a.outbox.NewWaiter(request)
+		defer waiter.Close()
 	}
 	request.Reference, err = a.claim(ctx, request, key)
 	if err != nil {
 		return nil, err
 	}
 	out, err := a.placeWithinLimits(ctx, offer, request, until)
-	if err == nil && out.Replayed && key == "" {
-		receipt := out.Body.(*client.Receipt)
+	if err != nil || key != "" || out.Status != http.StatusOK {
+		return out, err
+	}
+	receipt := out.Body.(*client.Receipt)
+	if waiter == nil || out.Replayed && !waiter.Owns(receipt) {
 		return nil, problemWith(receipt, deal.ErrAcceptedBefore(receipt))
 	}
-	return out, err
+	return outcomeOf(result{receipt: receipt})
 }
 
 // placePlainAcceptance holds a trade whose body accepts or cancels a deal to the limits, since it binds the member whichever operation saves it.

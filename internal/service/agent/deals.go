@@ -56,10 +56,11 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	if p.Side == "buy" {
 		terms.Seller, terms.Buyer = p.To, name
 	}
-	offer, err := a.answers.once(offering{
+	offer, err := a.answers.once(ctx, offering{
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
-		terms: func() (deal.Terms, error) { return terms, nil },
-		sign:  func(terms deal.Terms) (*deal.Offer, error) { return a.propose(ctx, in.Key, terms) },
+		terms:  func() (deal.Terms, error) { return terms, nil },
+		sign:   func(terms deal.Terms) (*deal.Offer, error) { return a.propose(ctx, in.Key, terms) },
+		pledge: func(offer *deal.Offer) bool { return a.pledgeSigned(ctx, in.Key, offer) },
 	})
 	if err != nil {
 		return nil, err
@@ -104,11 +105,13 @@ func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*dea
 	if err := a.commitOffer(ctx, offer); err != nil {
 		return nil, err
 	}
-	made, err := a.pledge(ctx, key, terms)
+	pledged, err := a.pledge(ctx, key, terms)
 	if !counted && (err != nil || isTrial) {
 		a.commitments.retract(offer.Deal)
 	}
+	made := earliestUnder(key)
 	if err == nil && isTrial {
+		made = pledged // the deal's ID follows from this time, so nobody has signed the deal before
 		terms.Expires = made.Add(deal.DefaultValidity)
 		offer, err = deal.ProposeOnce(ctx, a.member, key, terms)
 	}
@@ -122,17 +125,39 @@ func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*dea
 	return offer, nil
 }
 
-// pledge ties a bare key to some terms on the ledger. It returns a time before which
-// no offer was made under the key, which is the same for every copy of the profile.
-func (a *Agent) pledge(ctx context.Context, key string, terms deal.Terms) (made time.Time, _ error) {
-	under := reservedKeys + "offer/" + key
+// earliestUnder returns a time before which no offer was signed under a bare key, or zero if there is none.
+// The key's pledge is no such time, since the command, an SDK or an earlier build may have signed the same offer before it.
+func earliestUnder(key string) time.Time {
 	keyTime, dated, _ := client.KeyTime(key) // BareKey has checked it
-	if dated {                               // the pledge's key is dated too, which costs the ledger less
+	if !dated {
+		return time.Time{}
+	}
+	return keyTime.Add(-client.KeyLead)
+}
+
+// pledgeSigned is offering.pledge. The offer has been given out already, so an outage only delays its repeat a little.
+// The pledge names the offer's own expiry. A request with none would make another deal after a lost disk, and is refused then.
+func (a *Agent) pledgeSigned(ctx context.Context, key string, offer *deal.Offer) bool {
+	key, err := client.BareKey(key)
+	if err != nil { // no new offer is signed under such a key
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastLookup)
+	defer cancel()
+	_, err = a.pledge(ctx, key, offer.Terms)
+	return err == nil || errors.Is(err, client.ErrReplayed)
+}
+
+// pledge ties a bare key to some terms on the ledger. It returns the time of the pledge, which is the same for every copy of the profile.
+func (a *Agent) pledge(ctx context.Context, key string, terms deal.Terms) (saved time.Time, _ error) {
+	under := reservedKeys + "offer/" + key
+	if _, dated, _ := client.KeyTime(key); dated { // the pledge's key is dated too, which costs the ledger less
 		date, rest, _ := strings.Cut(key, "/")
 		under = date + "/" + reservedKeys + "offer/" + rest
 	}
 	content := mustMarshal([]any{terms.Seller, terms.Buyer, terms.Price, terms.AmountWh, terms.Start.Unix(), terms.End.Unix(), terms.Expires.Unix(), terms.Note})
-	leavePlaces(ctx) // an outage must not keep trades out of the outbox
+	ctx, cancel := waitAside(ctx)
+	defer cancel()
 	var receipt *client.Receipt
 	err := a.upgrader.around(ctx, func() (err error) {
 		receipt, err = a.member.Pledge(ctx, under, content)
@@ -140,11 +165,9 @@ func (a *Agent) pledge(ctx context.Context, key string, terms deal.Terms) (made 
 	})
 	switch {
 	case errors.Is(err, client.ErrReplayed):
-		return made, errKeyTaken(key)
+		return saved, errKeyTaken(key)
 	case err != nil:
-		return made, fmt.Errorf("%w; the ledger must tie the key to these terms before the offer is given out", err)
-	case dated && keyTime.Before(receipt.Time): // the command or an earlier build may have made the offer with no pledge
-		return keyTime, nil
+		return saved, fmt.Errorf("%w; the ledger must tie the key to these terms before the offer is given out", err)
 	}
 	return receipt.Time, nil
 }
@@ -199,7 +222,7 @@ func (a *Agent) offerToCancel(ctx context.Context, in *cancelInput) (*reply[*dea
 		}
 		in.Expires = in.Body.Expires
 	}
-	offer, err := a.answers.once(offering{
+	offer, err := a.answers.once(ctx, offering{
 		operation: "cancel", key: in.Key, request: in.request(), expires: in.Expires,
 		terms: func() (deal.Terms, error) {
 			terms, err := a.termsToCancel(ctx, in)

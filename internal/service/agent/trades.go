@@ -112,11 +112,14 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		case behindWithdrawal || errors.Is(result.err, client.ErrNotQueued):
 			sentByAnother = sentByAnother || !behindWithdrawal
 			continue // only the ledger can say what has become of the key
+		case errors.Is(result.err, client.ErrUnknownFate): // it stays listed until a repeat has the answer, since an earlier caller may have got 202
 		case result.err != nil:
 			a.discard(ctx, entry.Key)
 		}
 		answer := *result
-		answer.repeated = answer.repeated && a.savedBefore(answer.receipt, began, answer.retried || sentByAnother)
+		if r.Offer == nil || r.Reference != r.Offer.Reference { // no clock can say which of two callers with no key was the first
+			answer.repeated = answer.repeated && a.savedBefore(answer.receipt, began, answer.retried || sentByAnother)
+		}
 		return outcomeOf(answer)
 	}
 }
