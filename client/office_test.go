@@ -138,7 +138,9 @@ var someDay = office.Days(time.Unix(0, 0), 0, 1, time.UTC)
 func TestAStatementWithAWrittenOffTradeIsIncomplete(t *testing.T) {
 	t.Parallel()
 	g := newMarket(t)
-	g.Trade(1, 100)
+	_, lost := g.Trade(1, 100)
+	until := time.UnixMilli(int64(lost.Header.TimeMs) + 1)
+	time.Sleep(2 * time.Millisecond) // so that the decree's block ends the period
 	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
 	hiding := vice{relays: func(*read.Query) quorum.Seats { return 1 }}
 	g.bad.set(hiding)
@@ -151,6 +153,13 @@ func TestAStatementWithAWrittenOffTradeIsIncomplete(t *testing.T) {
 			t.Errorf("without %q, the statement ends with %+v and %v", p.Without, summary, err)
 		}
 		p.Without = summary.Lacks
+	}
+	var listing error
+	for _, err := range o.List(within(t, ample), office.Query{Until: until}) {
+		listing = err
+	}
+	if !errors.Is(listing, client.ErrWrittenOff) {
+		t.Errorf("a listing of the period ends with %v", listing)
 	}
 }
 

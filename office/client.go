@@ -37,6 +37,9 @@ type Client struct {
 	Wait time.Duration
 	// OnGap, unless nil, is told of any gap, before an inbox yields its first trade.
 	OnGap func(Gap)
+	// OnLosses, unless nil, is told of the written-off trades that a listing lacks, before that yields the trades behind them.
+	// Otherwise a listing with an Until that lacks any ends with client.ErrWrittenOff, after all that it has.
+	OnLosses func([]Loss)
 	// Dial, unless nil, opens each connection in place of TCP, for instance through a proxy. The office's key is still checked.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 

@@ -29,6 +29,27 @@ type Query struct {
 	Until time.Time `json:"until,omitzero"` // saved before this time, which must have come: see client.Member.EndAfter
 }
 
+// Lacks returns those of an office's losses in which the query may select a trade.
+func (q Query) Lacks(losses []Loss) []Loss {
+	return slices.DeleteFunc(slices.Clone(losses), func(l Loss) bool {
+		when := l.Times()
+		tooLate := !q.Until.IsZero() && !when.From.Before(q.Until)
+		return l.Last <= q.After || when.Until.Before(q.Since) || tooLate
+	})
+}
+
+// CheckWhole fails with client.ErrWrittenOff if the query lacks any of an office's losses.
+func (q Query) CheckWhole(losses []Loss) error {
+	lacked := q.Lacks(losses)
+	if len(lacked) == 0 {
+		return nil
+	}
+	slices.SortFunc(lacked, func(a, b Loss) int { return cmp.Compare(a.Last, b.Last) })
+	first, last := lacked[0], lacked[len(lacked)-1]
+	return code.WrittenOff.Errorf("trades from %s to %s were written off before the office had read them, so some of yours may be missing; all others are given, and --after %d goes on behind them",
+		first.Times().From.Format(time.RFC3339), last.Times().Until.Format(time.RFC3339), last.Last)
+}
+
 // An Entry is the office's word that a trade names the member as its author or its counterparty.
 type Entry struct {
 	Position uint64    `json:"position"`
@@ -59,6 +80,8 @@ type InboxEnd struct {
 	Gap
 	// Amended has those of the positions that the page covers, in order. If they fill a page themselves, more may follow the last.
 	Amended []Amendment `json:"amended,omitempty"`
+	// Losses are all the written-off trades that the office has not read.
+	Losses []Loss `json:"losses,omitempty"`
 }
 
 // A Gap is what a caller that goes by a cursor may be missing, since the office cannot tell the parties of a trade that it has not read.
@@ -73,7 +96,7 @@ type Item struct {
 	Links
 
 	// Returned is set by a watch for a trade behind the cursor that the ledger has written off, and that this office has all the same.
-	// The office that passed it may have lacked it, or else this is a repeat. It is also set for a void whose other half is such a trade.
+	// The office that passed it may have lacked it, or else this is a repeat. It is also set for a void or an adjustment whose other half is such a trade.
 	Returned bool `json:"returned,omitzero"`
 	// Recovered is set by a watch for an item that comes in order, at a place that the ledger has written off.
 	// It matters to a program that serves other readers from one watch, since they may have passed it by.
@@ -141,6 +164,7 @@ func (c *Client) List(ctx context.Context, q Query) iter.Seq2[[]Entry, error] {
 type listedPage struct {
 	entries []Entry
 	amended []Amendment
+	losses  []Loss
 	full    bool // more may follow
 }
 
@@ -164,9 +188,17 @@ func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error
 			err = checkWithin(q.After, request.Through+1)
 		}
 		var doubt error // of any page, which ends the sequence
+		var losses []Loss
+		told := 0
 		for err == nil {
 			var page listedPage
-			page, err = c.nextPage(ctx, request, request.Query.After == q.After)
+			first := request.Query.After == q.After
+			page, err = c.nextPage(ctx, request, first)
+			losses = officeapi.JoinLosses(losses, q.Lacks(page.losses)) // another office may give the next page
+			if c.OnLosses != nil && len(losses) > told {
+				c.OnLosses(losses)
+				told = len(losses)
+			}
 			answered := err == nil || len(page.entries) > 0 && errors.Is(err, client.ErrUnconfirmed) // by an office that is being upgraded
 			if answered && !yield(page, nil) {
 				return
@@ -175,10 +207,15 @@ func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error
 			if answered && page.full {
 				err = nil
 			} else if err = doubt; err == nil {
-				return
+				break
 			}
 		}
-		yield(listedPage{}, err)
+		if err == nil && c.OnLosses == nil && !q.Until.IsZero() {
+			err = q.CheckWhole(losses)
+		}
+		if err != nil {
+			yield(listedPage{}, err)
+		}
 	}
 }
 
@@ -208,7 +245,7 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 		}
 		place = a.At
 	}
-	listed.amended = end.Amended
+	listed.amended, listed.losses = end.Amended, end.Losses
 	if len(end.Amended) >= officeapi.InboxPage {
 		listed.entries = slices.DeleteFunc(page, func(e Entry) bool { return e.Position > place })
 		listed.full, q.After = true, place

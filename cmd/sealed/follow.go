@@ -28,6 +28,7 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 		w.Expect(c.Until)
 	}
 	out, outages := bufio.NewWriter(os.Stdout), outageReporter{every: c.Timeout}
+	warned := make(lossWarnings)
 	for news, err := range w.Follow(ctx) {
 		switch {
 		case interrupted(ctx, err) && !c.Until.IsZero():
@@ -44,6 +45,12 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 			warnOfGap(news.Gap, news.Cursor.Position)
 		}
 		items, reached := c.inPeriod(news)
+		lacked := office.Query{After: start, Since: c.Since}.Lacks(news.Losses)
+		if c.Until.IsZero() {
+			warned.of(lacked)
+		} else {
+			reached = shortOf(reached, lacked)
+		}
 		for _, item := range items {
 			if err := c.print(out, item); err != nil {
 				return err
@@ -53,7 +60,8 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 			return err
 		}
 		// An idle member's position moves with every pong, and writing that would only wear its disk.
-		if c.Cursor != "" && (len(items) > 0 || reached.Epoch() != cursor.Epoch()) {
+		// The end of a period is stored all the same, or an --after that goes on behind a loss would be forgotten.
+		if c.Cursor != "" && (len(items) > 0 || reached.Epoch() != cursor.Epoch() || c.ends(news)) {
 			cursor = reached
 			if err := storeCursor(c.Cursor, cursor, os.Stdout); err != nil {
 				return fmt.Errorf("--cursor: %w", err)
@@ -88,13 +96,17 @@ func storeCursor(path string, cursor office.Cursor, out output) error {
 
 // checkWhole fails if the period after a position has trades that nobody can give.
 func (c *inboxCommand) checkWhole(after uint64, losses []office.Loss) error {
+	return office.Query{After: after, Since: c.Since, Until: c.Until}.CheckWhole(losses)
+}
+
+// shortOf returns a cursor that passes none of some losses, so that a later run with --until finds them too.
+func shortOf(cursor office.Cursor, losses []office.Loss) office.Cursor {
 	for _, l := range losses {
-		if when := l.Times(); l.Last > after && when.From.Before(c.Until) && !when.Until.Before(c.Since) {
-			return code.WrittenOff.Errorf("the trades from %s to %s were written off before the office had read them, so some of yours may be missing; all others are printed, and --after %d goes on behind them",
-				when.From.Format(time.RFC3339), when.Until.Format(time.RFC3339), l.Last)
+		if l.Last <= cursor.Position {
+			cursor = cursor.Before(l.Last)
 		}
 	}
-	return nil
+	return cursor
 }
 
 func (c *inboxCommand) ends(news *office.News) bool {

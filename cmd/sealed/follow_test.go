@@ -60,3 +60,15 @@ func TestAPeriodWithUnreadTradesIsNotWhole(t *testing.T) {
 		t.Errorf("from before the loss it gives %v, and from behind it %v", inside, behind)
 	}
 }
+
+func TestARunFromAStoredCursorFindsTheLossesOfTheRunBefore(t *testing.T) {
+	var c inboxCommand
+	c.Until = time.Unix(30, 0)
+	lost := []office.Loss{{Last: 7, FromMs: 25_000, UntilMs: 26_000}, {Last: 9, FromMs: 27_000, UntilMs: 28_000}}
+	for reached, want := range map[uint64]uint64{3: 3, 7: 6, 20: 6} {
+		stored := shortOf(office.Cursor{Position: reached}, lost)
+		if stored.Position != want || c.checkWhole(stored.Position, lost[:1]) == nil {
+			t.Errorf("a run that reached %d stores %d", reached, stored.Position)
+		}
+	}
+}

@@ -75,6 +75,9 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 			return c.follow(ctx, member, o)
 		}
 		o.OnGap = func(gap office.Gap) { warnOfGap(gap, c.After) }
+		if c.Until.IsZero() {
+			o.OnLosses = make(lossWarnings).of
+		}
 		for item, err := range o.Inbox(ctx, office.Query{After: c.After, Since: c.Since, Until: c.Until}) {
 			if err == nil {
 				err = c.print(os.Stdout, item)
@@ -89,6 +92,19 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 
 func warnOfGap(gap office.Gap, cursor uint64) {
 	fmt.Fprintf(os.Stderr, "Your trades at positions %v were written off, and an inbox up to position %d may have lacked them. --after %d lists them.\n", gap.Returned, cursor, gap.Returned[0]-1)
+}
+
+// lossWarnings are the losses that a run has named. One with no --until calls no period whole, so it goes on past them.
+type lossWarnings map[office.Loss]bool
+
+func (w lossWarnings) of(losses []office.Loss) {
+	for _, l := range losses {
+		if !w[l] {
+			w[l] = true
+			fmt.Fprintf(os.Stderr, "The trades from %s to %s, up to position %d, were written off before the office had read them, so some of yours may be missing.\n",
+				l.Times().From.Format(time.RFC3339), l.Times().Until.Format(time.RFC3339), l.Last)
+		}
+	}
 }
 
 func (c *inboxCommand) print(out io.Writer, item *office.Item) error {

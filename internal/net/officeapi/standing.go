@@ -24,8 +24,9 @@ type Standing struct {
 
 // A Loss is a span of written-off trades that an office has not read, and so cannot give to their parties.
 type Loss struct {
-	Last            uint64 // its last position
-	FromMs, UntilMs uint64 // when its first and its last trade were saved
+	Last    uint64 `json:"last"`     // its last position
+	FromMs  uint64 `json:"from_ms"`  // when its first trade was saved
+	UntilMs uint64 `json:"until_ms"` // when its last was
 }
 
 // Times returns the loss as an offer's fate needs it.

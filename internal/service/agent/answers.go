@@ -18,6 +18,7 @@ type answers struct {
 	records
 	signing namedLocks // by a bare key
 	noting  sync.Once  // see noteEarlierOffers
+	losses  doubtfulLosses
 }
 
 // An answer is what the first request under a key asked for, and the offer that it got, if any.

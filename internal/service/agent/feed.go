@@ -117,6 +117,7 @@ func (f *feed) page(after uint64, limit int, lapse time.Time) (p InboxPage, news
 		p.Cursor, p.Time = f.latest.Cursor.Position, f.latest.Time
 		p.More = !f.latest.Current
 	}
+	p.setLosses(office.Query{After: after}.Lacks(f.latest.Losses))
 	if !f.heldAt.IsZero() && p.Time.After(f.heldAt) {
 		p.Time, p.TimeHeld = f.heldAt, true
 	}

@@ -52,7 +52,24 @@ type InboxPage struct {
 
 	Returned []uint64 `json:"returned,omitempty" doc:"Positions before the cursor whose trades were written off, and have been recovered. Ask again from before them."`
 
+	WrittenOff []LostSpan `json:"written_off,omitempty" doc:"Trades in what was asked for that were written off before the office had read them. Any of the member's among them are missing."`
+
 	bytes int // of the items' data
+}
+
+// A LostSpan is some consecutive trades that the office lacks.
+type LostSpan struct {
+	Last  uint64    `json:"last" doc:"The position of the last one."`
+	From  time.Time `json:"from" doc:"When the first one was saved."`
+	Until time.Time `json:"until" doc:"When the last one was saved."`
+}
+
+func (p *InboxPage) setLosses(losses []office.Loss) {
+	p.WrittenOff = nil
+	for _, l := range losses {
+		when := l.Times()
+		p.WrittenOff = append(p.WrittenOff, LostSpan{l.Last, when.From, when.Until})
+	}
 }
 
 // add appends an item, and sets More if that fills the page.
@@ -81,6 +98,7 @@ func (a *Agent) listInbox(ctx context.Context, in *inboxInput) (*reply[InboxPage
 	page := InboxPage{Items: []*office.Item{}, Cursor: in.After}
 	err := a.withOffice(ctx, func(o *office.Client) error {
 		o.OnGap = func(gap office.Gap) { page.Returned = gap.Returned }
+		o.OnLosses = page.setLosses
 		for item, err := range o.Inbox(ctx, office.Query{After: in.After, Since: in.Since, Until: in.Until}) {
 			if err != nil {
 				return err

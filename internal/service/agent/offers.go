@@ -21,11 +21,12 @@ func (s *answers) offerNotes() records { return records{filepath.Join(filepath.D
 
 // note waits for no sync, since a note that is lost or torn makes no answer false.
 func (s *answers) note(o *deal.Offer, made time.Time) error {
+	offered := office.Offered{Deal: o.Deal, Deadline: o.Expires, Ledger: o.Ledger, Made: made}
+	defer s.losses.add(offered) // after the file, so that a loss which is judged meanwhile sees one or the other
 	notes := s.offerNotes()
 	if err := plain.MakeDir(notes.dir); err != nil {
 		return err
 	}
-	offered := office.Offered{Deal: o.Deal, Deadline: o.Expires, Ledger: o.Ledger, Made: made}
 	return os.WriteFile(notes.path(fingerprint(o.Deal)), withChecksum(mustMarshal(offered)), 0o600)
 }
 

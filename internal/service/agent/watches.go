@@ -24,8 +24,6 @@ var errStopping = client.ErrUnavailable.Errorf("the agent is stopping")
 
 // watches serves the callers that wait for their inbox.
 type watches struct {
-	losses doubtfulLosses
-
 	ctx     context.Context // of the agent's Serve
 	running sync.WaitGroup
 
@@ -118,7 +116,7 @@ func (s *watches) look(w *watch, in *inboxInput, offers *answers) look {
 	}
 	latest := &w.feed.latest
 	l := look{current: latest.Current && w.err == nil, outage: latest.Outage, ended: w.err, changed: w.changed.Next()}
-	w.feed.heldAt = s.losses.firstFrom(latest.Losses, offers)
+	w.feed.heldAt = offers.doubtfulFrom(latest.Losses)
 	l.page, l.news = w.feed.page(in.After, in.Limit, in.Lapse)
 	if in.After >= latest.Cursor.Position && latest.Cursor.Epoch() > 0 {
 		s.passed = latest.Cursor

@@ -116,6 +116,7 @@ type Books struct {
 	readingAhead *semaphore.Weighted // a lock: see readAhead
 	endings      knownEndings
 	amendments   knownAmendments
+	recovered    recoveredAdjustments
 	expiries     knownExpiries
 	members      recentMembers
 	doubts       openDoubts

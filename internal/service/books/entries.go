@@ -125,7 +125,7 @@ func (b *Books) page(ctx context.Context, span watchers.Span) (page watchers.Pag
 // trades in the ledger's written-off spans, if their proofs have not expired. These books have those, and another office may have lacked them.
 func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, writtenOff []client.Span, proofsFromMs uint64) (entries []*watchers.Entry, _ error) {
 	err := b.read(ctx, func(v *view) error {
-		certain, err := v.gap(span.Member, span.After, past)
+		certain, err := b.gap(v, span.Member, span.After, past)
 		if err != nil {
 			return err
 		}
@@ -133,11 +133,11 @@ func (b *Books) returned(ctx context.Context, span watchers.Span, past Past, wri
 		if err != nil {
 			return err
 		}
-		doubtfulVoids, err := v.ownWithin(allVoids, writtenOff, span.After+1)
+		doubtfulHalves, err := b.halvesWithin(v, span.Member, writtenOff, span.After)
 		if err != nil {
 			return err
 		}
-		fellows, err := v.fellows(doubtfulVoids, span.Member, span.After)
+		fellows, err := v.fellows(doubtfulHalves, span.Member, span.After)
 		if err != nil {
 			return err
 		}

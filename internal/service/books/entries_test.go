@@ -160,6 +160,26 @@ func TestAPartyThatWasOffTheRosterIsToldOfItsDealsChanges(t *testing.T) {
 	}
 }
 
+func TestAnOfficeThatNeverLackedAnAdjustmentTellsTheOtherParty(t *testing.T) {
+	t.Parallel()
+	m := markettest.New(t, names...)
+	terms := markettest.Terms("ann", "bob", 200)
+	body, err := deal.AdjustBody(&terms, deal.Adjustment{Revision: 1, AmountWh: 50}, "metered")
+	must(t, err)
+	trades := markettest.Number(1, m.Deal(terms), m.Trade(deal.Office, "ann", body), m.Trade(deal.Office, "bob", body))
+	b := open(t, markettest.Databases["SQLite"](t), m, trades...)
+	for _, c := range []struct {
+		member       string
+		lost, cursor uint64
+		want         []uint64
+	}{{"ann", 3, 3, []uint64{2}}, {"ann", 3, 2, nil}, {"bob", 2, 3, []uint64{3}}, {"cho", 3, 3, nil}} {
+		past := books.Past{End: 4, WrittenOff: []client.Span{{First: c.lost, Last: c.lost}}}
+		if gap, err := b.Gap(t.Context(), c.member, c.cursor, past); err != nil || !slices.Equal(gap.Returned, c.want) {
+			t.Errorf("with %d written off, %s is told of %v behind %d: %v", c.lost, c.member, gap.Returned, c.cursor, err)
+		}
+	}
+}
+
 func TestPagesCoverALongQuietSpellAndABusyOne(t *testing.T) {
 	t.Parallel()
 	const quiet, busy = 100 << 20, 5000

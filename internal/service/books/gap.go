@@ -35,7 +35,7 @@ func (s *server) past(ctx context.Context) (Past, error) {
 func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past) (*office.Gap, error) {
 	var positions []int64
 	err := b.read(ctx, func(v *view) (err error) {
-		positions, err = v.gap(member, cursor, past)
+		positions, err = b.gap(v, member, cursor, past)
 		return err
 	})
 	gap := new(office.Gap)
@@ -46,7 +46,7 @@ func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past
 }
 
 // gap returns the positions of all those trades, in order. Among them is the member's own half of any void or adjustment whose other half is such a trade.
-func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
+func (b *Books) gap(v *view, member string, cursor uint64, past Past) ([]int64, error) {
 	returned, err := v.returnedBehind(int64(cursor))
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
 		return nil, err
 	}
 	var positions []int64
-	voids := halvesAmong(trades)
+	halves := halvesAmong(trades)
 	for _, t := range trades {
 		if t.author == optional(member) || t.counterparty == optional(member) {
 			positions = append(positions, t.position)
@@ -67,14 +67,14 @@ func (v *view) gap(member string, cursor uint64, past Past) ([]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		doubtfulVoids, err := v.ownWithin(allVoids, past.WrittenOff, cursor+1)
+		doubtfulHalves, err := b.halvesWithin(v, member, past.WrittenOff, cursor)
 		if err != nil {
 			return nil, err
 		}
-		positions, voids = append(positions, doubtful...), append(voids, doubtfulVoids...)
+		positions, halves = append(positions, doubtful...), append(halves, doubtfulHalves...)
 	}
-	slices.Sort(voids)
-	fellows, err := v.fellows(slices.Compact(voids), member, cursor)
+	slices.Sort(halves)
+	fellows, err := v.fellows(slices.Compact(halves), member, cursor)
 	positions = append(positions, fellows...)
 	slices.Sort(positions)
 	return slices.Compact(positions), err

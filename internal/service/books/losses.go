@@ -1,8 +1,22 @@
 package books
 
 import (
+	"context"
+
 	"tidewater.example/sealed/internal/net/officeapi"
 )
+
+// Losses returns what a listing up to a position lacks.
+func (b *Books) Losses(ctx context.Context, through uint64) (losses []officeapi.Loss, _ error) {
+	if err := b.checkLists(through); err != nil {
+		return nil, err
+	}
+	err := b.read(ctx, func(v *view) (err error) {
+		losses, err = v.lacked(through)
+		return err
+	})
+	return losses, err
+}
 
 // lacked returns the spans of written-off trades, up to a position, that the books have not read. It joins the earliest if they are too many.
 func (v *view) lacked(through uint64) ([]officeapi.Loss, error) {

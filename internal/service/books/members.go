@@ -43,7 +43,7 @@ func positionsBetween(own []uint32, first, last int64) (positions []int64) {
 	return positions
 }
 
-// allVoids is the name of the list of every void, which no member can have. Each watcher that catches up reads it.
+// allVoids is the name of the list of every void, which no member can have. See halvesWithin.
 const allVoids = "#voids"
 
 // members returns the names in whose lists a trade is.

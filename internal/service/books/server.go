@@ -125,6 +125,10 @@ func newServer(ctx context.Context, m *client.Member, b *Books, log *slog.Logger
 }
 
 func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Request[office.Query], each func(*office.Entry) error) (*office.InboxEnd, error) {
+	losses, err := s.books.Losses(ctx, r.Through) // first, so that a trade which returns in between is in one of the two answers
+	if err != nil {
+		return nil, err
+	}
 	page, err := s.books.Inbox(ctx, caller.Name, r.Query, r.Through)
 	for i := 0; err == nil && i < len(page); i++ {
 		err = each(&page[i])
@@ -141,7 +145,7 @@ func (s *server) inbox(ctx context.Context, caller client.Card, r *officeapi.Req
 		return nil, err
 	}
 	amended, err := s.books.Amended(ctx, caller.Name, r.Query, page, r.Through)
-	return &office.InboxEnd{Gap: *gap, Amended: amended}, err
+	return &office.InboxEnd{Gap: *gap, Amended: amended, Losses: losses}, err
 }
 
 // billing returns the method that answers for a period, to a caller who may see it.
