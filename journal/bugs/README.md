@@ -197,6 +197,10 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1537](1537-consent-confirmed-a-stand-in.md) | An operator's consent confirmed a stand-in for the watermark | fixed |
 | [1542](1542-a-keyless-dealer-was-never-cut-off.md) | A dealer without keys was never cut off | fixed |
 | [1545](1545-another-ledgers-kept-block-asked-for-empty-blocks.md) | Another ledger's kept block asked for empty blocks | fixed |
+| [1550](1550-a-stale-config-took-the-only-copy.md) | A stale config took the only copy | fixed |
+| [1551](1551-memory-beneath-a-folder-passed.md) | Memory beneath a folder passed for a disk | fixed |
+| [1552](1552-an-old-watermark-in-a-second-folder.md) | An old watermark in a second folder is trusted beside old data | open |
+| [1553](1553-a-binary-file-passed-for-a-lost-key.md) | A binary file at `key` passed for a lost key | fixed |
 
 ## Catching up and fetching
 
@@ -224,6 +228,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1541](1541-wipes-beside-a-fresh-hang-lost-the-spares.md) | Wipes beside a fresh hang lost the spares | fixed |
 | [1544](1544-a-hung-write-of-spares-went-unseen.md) | A hung write of spares went unseen | fixed |
 | [1546](1546-a-sample-did-not-count-dealers-with-spares.md) | A sample did not count dealers that had spares | fixed |
+| [1549](1549-a-short-cut-ended-the-debt-of-spares.md) | A short cut ended the debt of spares | fixed |
 
 ## Links between processes
 
@@ -465,6 +470,12 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1644](1644-an-old-order-was-saved-again.md) | An order from before version 4 was saved twice once its slip was lost | fixed |
 | [1645](1645-a-freed-reference-swallowed-an-order.md) | A freed reference swallowed an equal order | fixed |
 | [1646](1646-quotes-around-a-backslash-made-a-second-order.md) | Quotes around a key with a backslash made a second order | fixed |
+| [1658](1658-an-acceptance-of-unknown-fate-left-the-outbox.md) | An acceptance whose fate was unknown left the outbox | fixed |
+| [1764](1764-an-outbox-never-frees-a-full-disk.md) | An outbox that has filled its disk never frees it | open |
+| [1765](1765-refused-orders-keep-the-outbox-full.md) | Refused orders keep the outbox full | open |
+| [1768](1768-a-paused-process-locks-the-outbox.md) | A paused process keeps all new orders out of its outbox | open |
+| [1771](1771-a-listing-puts-a-new-trade-behind-the-backlog.md) | Listing the outbox can send a new trade to the back of the queue | open |
+| [1778](1778-waiting-offers-kept-trades-out.md) | In an outage, waiting offers kept trades out of the outbox | fixed |
 
 ## The agent and deals
 
@@ -590,6 +601,11 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1648](1648-a-watch-does-not-know-what-its-office-lacks.md) | A watch does not know what its office lacks | fixed |
 | [1649](1649-another-copy-accepts-a-cancelled-offer.md) | Another copy of a profile accepts an offer whose deal was cancelled | open |
 | [1650](1650-a-gateway-could-tell-an-offers-fate.md) | A gateway could tell an offer's fate, and a false office could call any offer accepted | fixed |
+| [1651](1651-two-calls-were-both-told-they-were-first.md) | Two acceptances with no key were both told that they were the first | fixed |
+| [1652](1652-a-billed-acceptance-was-withdrawn.md) | An acceptance that had got its receipt was withdrawn with 204 | fixed |
+| [1653](1653-offers-in-an-outage-kept-requests-out.md) | New offers in an outage kept repeats and trades out | fixed |
+| [1654](1654-a-pledge-dated-an-older-offer.md) | A pledge dated an older offer past the loss of its acceptance | fixed |
+| [1655](1655-an-earlier-builds-offer-was-never-pledged.md) | An earlier build's offer was not pledged when it was repeated | fixed |
 | [1666](1666-only-one-caller-heard-of-a-recovered-deal.md) | Of two programs at one agent, only the first was told of a recovered deal | fixed |
 | [1667](1667-a-stranger-stopped-the-agents-reads.md) | One request with no token stopped all of the agent's reads | fixed |
 | [1668](1668-the-default-limits-let-a-token-ruin-a-household.md) | Under the default limits, a token bound a household to 1.4 million | fixed |
@@ -612,6 +628,20 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1733](1733-a-running-agent-ignored-first-card.md) | A running agent ignored first_card | fixed |
 | [1734](1734-the-cure-for-a-wrong-card-was-incomplete.md) | The guide's cure for a wrong card left the member unable to buy | fixed |
 | [1735](1735-a-clock-that-was-set-right-stayed-wrong.md) | A slow clock that was set right left the agent running ahead | fixed |
+| [1760](1760-pages-for-watchers-that-have-left.md) | Watchers never return to an office that is slow to catch them up | open |
+| [1761](1761-proofs-of-large-trades-fill-the-disk.md) | The proofs of large trades fill an office's disk | open |
+| [1762](1762-an-index-outlives-its-data-disk.md) | An index that outlives its data disk prevents the snapshot | open |
+| [1763](1763-a-full-index-volume-goes-unseen.md) | An index on its own volume fills with no warning | open |
+| [1766](1766-may-stop-lets-the-next-dealers-go.md) | `may-stop` says yes for the nodes that are about to take over | open |
+| [1767](1767-archives-hold-up-an-order-after-a-new-key.md) | Archives that are down hold up a new order of a member that has replaced its key | open |
+| [1769](1769-every-statement-reads-every-withdrawal.md) | Each member's statement reads every withdrawal on the ledger | open |
+| [1770](1770-a-caller-that-half-closes.md) | The agent takes no order from a caller that half-closes | open |
+| [1772](1772-a-dealer-that-takes-no-trades-is-ready.md) | A dealer that takes no trades says that it is ready | open |
+| [1773](1773-a-websockets-request-in-pieces.md) | A request for a WebSocket is refused if TCP cuts it early | open |
+| [1774](1774-far-dates-slow-every-statement.md) | One member's far-dated trades slow every member's statement | open |
+| [1775](1775-a-recovery-slows-every-inbox.md) | A recovery stops statements while it lasts, and slows every inbox afterwards | open |
+| [1776](1776-a-pending-key-hides-a-former-key.md) | A key that awaits its decree hides a former key that is put back | open |
+| [1777](1777-every-watch-read-all-voids.md) | After a bulk void, every watch that caught up read all the voids | fixed |
 
 ## Settlement and the office
 
@@ -691,6 +721,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1581](1581-a-daily-share-of-0.4.0-went-stale-unseen.md) | A daily share of 0.4.0 went stale unseen | fixed |
 | [1582](1582-a-run-that-lowers-nothing-leaves-no-trace.md) | A run that lowers nothing leaves no trace | open |
 | [1583](1583-a-held-adjustment-outlives-a-corrected-run.md) | A held adjustment outlives a corrected run | open |
+| [1584](1584-a-column-changed-a-readings-meaning-unseen.md) | A column changed a reading's meaning unseen | fixed |
+| [1585](1585-a-price-hid-a-unit-or-a-flow.md) | A price hid a unit or a flow | fixed |
 | [1600](1600-a-retired-key-was-told-of-later-deals.md) | A retired key was told the price, amount and counterparty of later deals | fixed |
 | [1601](1601-a-statement-told-which-of-others-trades-bind.md) | Any member could learn which trades of others bind nobody | fixed |
 | [1602](1602-a-copy-of-the-offices-file-had-no-tables.md) | A copy of a running office's file had no tables | fixed |
@@ -706,6 +738,12 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1612](1612-a-statement-stayed-with-the-office-that-lacks-a-trade.md) | A statement stayed with the office that lacked a trade | fixed |
 | [1613](1613-every-call-waited-for-a-hung-office.md) | Every call waited for a hung office before it asked the next | fixed |
 | [1614](1614-many-lost-spans-left-no-corrections.md) | After many lost spans, no corrections could be had | fixed |
+| [1615](1615-a-backup-from-before-the-upgrade-was-ruined.md) | A backup from before the upgrade was ruined by the new office's log | fixed |
+| [1616](1616-a-compacted-backup-was-ruined.md) | A compacted backup was ruined by the dead office's log | fixed |
+| [1617](1617-a-look-at-a-restored-file-ruined-it.md) | One query of a restored file ruined it | fixed |
+| [1618](1618-a-stopped-offices-copy-lacked-the-month.md) | A copy of a stopped office's file lacked the month, in silence | fixed |
+| [1619](1619-a-database-that-went-back-billed-a-void-deal.md) | A database that went back at the same position billed a void deal | fixed |
+| [1620](1620-adjust-took-no-file-of-positions.md) | `deal adjust --without` took no file, and took `all` | fixed |
 | [1660](1660-a-power-cut-left-the-cursor-past-a-lost-deal.md) | A loss of power left a cursor past a deal that its output had lost | fixed |
 | [1661](1661-a-flipped-bit-in-a-cursor-skipped-deals.md) | One flipped bit in a cursor skipped deals in silence | fixed |
 | [1662](1662-a-listing-took-a-cursor-past-the-end.md) | A listing took a cursor past the ledger's end | fixed |
@@ -717,6 +755,9 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1702](1702-a-readmitted-member-never-heard-of-a-void.md) | A readmitted member never heard of a void | fixed |
 | [1704](1704-the-guides-promised-too-much-of-a-record-and-a-correction.md) | The guides promised too much of a record and of a correction | fixed |
 | [1705](1705-a-shared-watch-hid-a-recovered-trade.md) | A shared watch hid a recovered trade | fixed |
+| [1706](1706-a-repeated-offer-did-not-hold-a-pages-time.md) | A repeated offer did not hold a page's time | fixed |
+| [1707](1707-a-rerun-called-a-period-with-losses-whole.md) | A rerun called a period with losses whole | fixed |
+| [1708](1708-a-recovered-adjustment-was-untold-at-another-office.md) | A recovered adjustment was untold at another office | fixed |
 
 ## The authority, set-up and commands
 
