@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
 	"tidewater.example/sealed/internal/service/agent"
 	"tidewater.example/sealed/office"
@@ -175,4 +176,14 @@ func TestAnEarlierBuildsOfferIsPledgedWhenItIsRepeated(t *testing.T) {
 	if status := g.serveAgent(g.install(1))("POST /v1/offers", "k", request, nil); status != 200 {
 		t.Errorf("after a lost disk the same terms get %d", status)
 	}
+}
+
+func TestAnEarlierBuildsOfferThatIsNeverRepeatedKeepsItsKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 1656, `other terms get 200`, func(t *testing.T) {
+		g := newGrid(t)
+		profile, _ := g.withEarlierOffer()
+		g.serveAgent(profile)("GET /v1/outbox", "", nil, nil)
+		g.refusesOtherTerms(t)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 )
@@ -45,6 +46,21 @@ func TestAnOldOrderWhoseReferenceIsLostIsNotSavedAgain(t *testing.T) {
 	g.mustUpgrade(client.UpgradeOptions{})
 	g.refuses("order-17", client.ErrLostKey)
 	g.savesAnew("order-18")
+}
+
+func TestAnOldOrderWhoseSlipAloneIsLostIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 1657, `the repeat is saved again`, func(t *testing.T) {
+		g := newOldGrid(t)
+		g.saveOld(g.unmarkedDraft("lost"))
+		g.writeSlip(g.ownOutbox(), "kept", g.saveOld(g.unmarkedDraft("kept")), nil)
+		g.switchToKeys()
+		g.mustUpgrade(client.UpgradeOptions{})
+		_, o := g.start(g.profile)
+		if r, err := o.Submit(within(t, ample), "lost", counterparty, []byte("lost")); err == nil && !r.Repeated {
+			t.Error("the repeat is saved again")
+		}
+	})
 }
 
 func TestAnUpgradeFromAPositionSavesNoOldOrderAgain(t *testing.T) {

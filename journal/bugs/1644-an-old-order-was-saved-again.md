@@ -10,7 +10,7 @@
 
 **Fix.** The list says what it has not read, and holds a hash of each order whose reference is unknown. A key with no time that may be such an order gets `lost_key`. A dated key says that an order is new.
 
-**What is left.** The first version doubted every old trade with no reference, and so refused a new order that equalled one. The rolling upgrade's test showed that. Now it doubts them only if the slips are all gone, or were recovered. So a single lost slip of 0.1.0 still goes unnoticed.
+**What is left.** The first version doubted every old trade with no reference, and so refused a new order that equalled one. The rolling upgrade's test showed that. Now it doubts them only if the slips are all gone, or were recovered. So a single lost slip of 0.1.0 still goes unnoticed ([1657](1657-one-lost-slip-of-the-first-release.md)).
 
 **Cost.** After `--from`, new orders need dated keys. After a lost outbox, so does an order that equals an old one which had no reference. Release 0.4.0 calls a list with such entries damaged.
 
