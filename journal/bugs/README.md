@@ -470,6 +470,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1644](1644-an-old-order-was-saved-again.md) | An order from before version 4 was saved twice once its slip was lost | fixed |
 | [1645](1645-a-freed-reference-swallowed-an-order.md) | A freed reference swallowed an equal order | fixed |
 | [1646](1646-quotes-around-a-backslash-made-a-second-order.md) | Quotes around a key with a backslash made a second order | fixed |
+| [1657](1657-one-lost-slip-of-the-first-release.md) | An order of 0.1.0 whose slip alone is lost is saved again | open |
 | [1658](1658-an-acceptance-of-unknown-fate-left-the-outbox.md) | An acceptance whose fate was unknown left the outbox | fixed |
 | [1764](1764-an-outbox-never-frees-a-full-disk.md) | An outbox that has filled its disk never frees it | open |
 | [1765](1765-refused-orders-keep-the-outbox-full.md) | Refused orders keep the outbox full | open |
@@ -606,6 +607,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1653](1653-offers-in-an-outage-kept-requests-out.md) | New offers in an outage kept repeats and trades out | fixed |
 | [1654](1654-a-pledge-dated-an-older-offer.md) | A pledge dated an older offer past the loss of its acceptance | fixed |
 | [1655](1655-an-earlier-builds-offer-was-never-pledged.md) | An earlier build's offer was not pledged when it was repeated | fixed |
+| [1656](1656-an-earlier-builds-offer-has-no-pledge.md) | An earlier build's offer that is never repeated has no pledge | open |
 | [1666](1666-only-one-caller-heard-of-a-recovered-deal.md) | Of two programs at one agent, only the first was told of a recovered deal | fixed |
 | [1667](1667-a-stranger-stopped-the-agents-reads.md) | One request with no token stopped all of the agent's reads | fixed |
 | [1668](1668-the-default-limits-let-a-token-ruin-a-household.md) | Under the default limits, a token bound a household to 1.4 million | fixed |
