@@ -244,6 +244,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [testing-the-typescript-inbox](testing-the-typescript-inbox.md) | A review of the second client's TLS, its watch and the office's WebSocket, and why no library replaces that TLS. |
 | [testing-invoices](testing-invoices.md) | Attempts to get a wrong invoice through kills, restores, readings and replaced keys: four bugs, and what held. |
 | [testing-salvage-and-invoices-again](testing-salvage-and-invoices-again.md) | A deposit beside a third of liars, and the neighbours of earlier fixes: five bugs, and what held. |
+| [testing-the-fixes-of-0.4.1](testing-the-fixes-of-0.4.1.md) | What new testers found in fixes whose scripts all passed, and what those fixes cost. |
 | [second-reading](second-reading.md) | An independent check of the late arithmetic, index, catch-up and fixes, and of the tests that changed with them. |
 | [node-parts](node-parts.md) | Splitting a type of 52 fields and 182 methods into nine parts, and why four would not do. |
 | [backups-of-the-office](backups-of-the-office.md) | Why a copy of the office's file was empty and its restore unsafe, and how a log is tied to its file. |
