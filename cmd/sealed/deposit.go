@@ -120,6 +120,9 @@ func (c *operatorOpenDeposit) Run() error {
 	}
 	part, n := d.Open(key), d.Committee.Size()
 	if len(part.SubShares) == 0 {
+		if err := salvage.CheckDealings(d, c.Deposit); err != nil {
+			return err
+		}
 		return code.NotAuthorized.Errorf("%s opens no seat of the deposit of epoch %d; if this operator had another key then, use that", c.Dir.KeyPath(), part.Epoch)
 	}
 	fmt.Printf("This key opens %d of the deposit's %d seats, and salvage takes %d.\n", part.Seats().Len(), n, n.Threshold())

@@ -8,7 +8,7 @@
 
 **Cause.** Since 1507 a damaged file is read for what it has, and nothing asked whether that could be enough.
 
-**Fix.** `LoadDeposit` fails as `damaged` if the file has fewer good dealings than the threshold.
+**Fix.** Salvage fails as `damaged` if the file has fewer good dealings than the threshold, and so does `open-deposit` if it opens no seat. A first fix refused every such file, which the transcript `deposit.txt` caught: in a disaster an operator opens a copy for what it is worth.
 
 **Cost.** None.
 

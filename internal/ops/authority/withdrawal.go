@@ -29,7 +29,7 @@ func confirmWithdrawal(ctx context.Context, o *status.Observer, d *ledger.Decree
 func withdrawalVerdict(d *ledger.Decree, height uint64, outOfNotice int, s *status.Survey) error {
 	closed := s.Header.Closes() && s.Header.Epoch == s.Committee.Epoch
 	switch {
-	case s.Committee.Version > d.Protocol:
+	case s.Committee.Version > d.Protocol && s.Committee.First > height: // a version that was in force before is not the decree's to withdraw
 		return code.Replayed.Errorf("decree %d was ordered in block %d, but too late to hold the ledger at version %d: version %d is in force, "+
 			"and the version never falls; upgrade every node, gateway and member", d.Number, height, d.Protocol, s.Committee.Version)
 	case closed || !s.Recent || outOfNotice < s.Committee.Size().Threshold():

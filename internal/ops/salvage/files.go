@@ -24,22 +24,30 @@ func SaveDeposit(path string, d *deposit.Deposit) error {
 	return config.Create(path, disk.WithChecksum(d.Encode()), 0o644)
 }
 
-// LoadDeposit reads such a file, and leaves out the dealings that are damaged. It fails if too few are left to give the key.
+// LoadDeposit reads such a file, and leaves out the dealings that are damaged.
 func LoadDeposit(g *genesis.Genesis, path string) (*deposit.Deposit, error) {
 	d, err := depositor.Read(disk.OS, path, g)
 	if err != nil {
 		return nil, code.BadConfig.Errorf("--deposit: %s: %v; try another copy, such as a file deposit-EPOCH in any node's data folder", path, err)
 	}
+	return d, nil
+}
+
+// CheckDealings fails if a deposit that was read from a file has too few good dealings to give the key.
+func CheckDealings(d *deposit.Deposit, path string) error {
 	if good, needed := d.Dealers().Len(), d.Committee.Size().Threshold(); good < needed {
-		return nil, code.Damaged.Errorf("--deposit: %s is damaged or cut short: it has %d good dealings, and it takes %d; "+
+		return code.Damaged.Errorf("--deposit: %s is damaged or cut short: it has %d good dealings, and it takes %d; "+
 			"try another copy, such as a file deposit-%d in any node's data folder", path, good, needed, d.Committee.Epoch)
 	}
-	return d, nil
+	return nil
 }
 
 // RecoverVaultKey joins operators' parts of a deposit.
 func RecoverVaultKey(g *genesis.Genesis, depositPath string, partPaths ...string) (key group.Scalar, _ error) {
 	d, err := LoadDeposit(g, depositPath)
+	if err == nil {
+		err = CheckDealings(d, depositPath)
+	}
 	if err != nil {
 		return key, err
 	}

@@ -31,7 +31,7 @@ func TestADepositWithTooFewDealingsIsCalledDamaged(t *testing.T) {
 	d, err := deposit.New(l.Genesis.ID(), l.Proven(1))
 	ok(t, err)
 	ok(t, salvage.SaveDeposit(path, d))
-	if _, err := salvage.LoadDeposit(l.Genesis, path); !errors.Is(err, code.Damaged) {
+	if _, err := salvage.RecoverVaultKey(l.Genesis, path); !errors.Is(err, code.Damaged) {
 		t.Errorf("it gives %v", err)
 	}
 }
