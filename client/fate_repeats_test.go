@@ -161,24 +161,7 @@ func (g *grid) refusesOtherTerms(t *testing.T) {
 	}
 }
 
-func TestAnEarlierBuildsOfferIsPledgedWhenItIsRepeated(t *testing.T) {
-	t.Parallel()
-	g := newGrid(t)
-	profile, request := g.withEarlierOffer()
-	call := g.serveAgent(profile)
-	repeatUntil(t, "a repeat has saved the pledge in its time", func() bool {
-		if status := call("POST /v1/offers", "k", request, nil); status != 200 {
-			t.Fatalf("the repeat gets %d", status)
-		}
-		return g.trades() > 0
-	})
-	g.refusesOtherTerms(t)
-	if status := g.serveAgent(g.install(1))("POST /v1/offers", "k", request, nil); status != 200 {
-		t.Errorf("after a lost disk the same terms get %d", status)
-	}
-}
-
-func TestAnEarlierBuildsOfferThatIsNeverRepeatedKeepsItsKey(t *testing.T) {
+func TestAnEarlierBuildsOfferKeepsItsKey(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 1656, `other terms get 200`, func(t *testing.T) {
 		g := newGrid(t)

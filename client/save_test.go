@@ -206,32 +206,36 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	}
 }
 
-func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 4)
+// crowdOut has both gateways refuse a member, until it has trades waiting behind its closed windows. It counts the refusals.
+func crowdOut(t *testing.T, s *site, trades int, save func(*client.Member)) (m *client.Member, refusals *atomic.Int32, saves *sync.WaitGroup) {
 	full := refusingOnly(submits, 1<<30, code.Overloaded.After(time.Millisecond, "full"))
 	s.bad.set(full)
 	s.good.set(full)
-	var refusals atomic.Int32
-	m := s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad").OnSetback(func(string, error) { refusals.Add(1) })
-	var saves sync.WaitGroup
-	save := func() {
-		if _, err := m.Submit(within(t, ample), counterparty, body); err != nil {
-			t.Error(err)
-		}
-	}
-	began := time.Now()
-	saves.Go(save)
+	refusals, saves = new(atomic.Int32), new(sync.WaitGroup)
+	m = s.connect(t, client.Options{Patience: ample}).Member(readtest.Author).Via("bad").OnSetback(func(string, error) { refusals.Add(1) })
+	saves.Go(func() { save(m) })
 	for refusals.Load() < 4 && !t.Failed() { // by its third refusal it has been to both gateways
 		time.Sleep(time.Millisecond)
 	}
-	for range 20 {
-		saves.Go(save)
+	for range trades - 1 {
+		saves.Go(func() { save(m) })
 	}
-	_, err := m.WithTimeout(patience).Submit(t.Context(), counterparty, body)
-	if _, pending := errors.AsType[*client.PendingError](err); !pending || client.CodeOf(err) != client.ErrOverloaded {
-		t.Errorf("out of time behind a closed window: %v", err)
-	}
+	return m, refusals, saves
+}
+
+// No trade gives up here. The place of an abandoned attempt is kept for a new call for one Patience, which is this test's whole deadline.
+func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	var began time.Time
+	var first sync.Once
+	_, refusals, saves := crowdOut(t, s, 22, func(m *client.Member) {
+		first.Do(func() { began = time.Now() })
+		if _, err := m.Submit(within(t, ample), counterparty, body); err != nil {
+			t.Error(err)
+		}
+	})
+	time.Sleep(patience)
 
 	// One trade would try each of the two gateways at once, and again after waits that double from 20 ms to 1 s.
 	got, byOneTrade := refusals.Load(), int32(0)
@@ -243,6 +247,18 @@ func TestACrowdedOutMemberSendsOneTradeForAll(t *testing.T) {
 	}
 	s.good.set(vice{}) // one gateway that stays full holds nobody back
 	saves.Wait()
+}
+
+func TestATradeThatRunsOutOfTimeBehindAClosedWindowIsPending(t *testing.T) {
+	t.Parallel()
+	backlog, giveUp := context.WithCancel(t.Context())
+	m, _, saves := crowdOut(t, newSite(t, 4), 21, func(m *client.Member) { m.Submit(backlog, counterparty, body) })
+	defer saves.Wait()
+	defer giveUp()
+	_, err := m.WithTimeout(patience).Submit(t.Context(), counterparty, body)
+	if _, pending := errors.AsType[*client.PendingError](err); !pending || client.CodeOf(err) != client.ErrOverloaded {
+		t.Errorf("out of time behind a closed window: %v", err)
+	}
 }
 
 func TestAfterADeadlineTheTradeCanBeTraced(t *testing.T) {

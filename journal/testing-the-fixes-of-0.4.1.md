@@ -52,3 +52,11 @@ One tester ran an earlier tester's recorder and checker on five new seeds, with 
 - The checker's rule against false refusals, 22 times, all by the new refusals of readings that meet no deal and of stale shares. Nobody checked that each was deserved.
 - A queued acceptance whose fate was unknown left the outbox, 26 times. That is bug 1658, and the load was not run again after its fix.
 - A page lacked a trade three times, apparently because the recorder's watch dropped the field `returned`. With that mended, the last two seeds had none.
+
+## What the whole suite then found
+
+Each developer had run only the tests that seemed to bear on its change. The first whole run failed in eight tests.
+
+- Four were regressions that older tests caught, and the product was mended: two guards that refused too much (bugs 1527 and 1720), and two repeats after an upgrade that saved a trade. One of those was a fix, which is undone (bug 1656).
+- A new test of strangers showed a race in Huma, which fills its cache of `/openapi.json` with no lock. The agent now encodes that itself. Another new test hung, since an empty write to a pipe holds a mutex, on which simulated time stands still. Three files began simulated time without package `bubble`.
+- `TestACrowdedOutMemberSendsOneTradeForAll` failed once, in code that had not changed. One of its trades gives up on purpose. If it does so in the middle of an attempt, the window keeps that place for a new call for one `Patience`, which the test had set to its whole deadline. That cause is by reading. The trade that gives up now has a test of its own, and both keep their assertions.

@@ -1,13 +1,14 @@
-# 1656. An earlier build's offer that is never repeated has no pledge
+# 1656. An earlier build's offer has no pledge
 
 **Status: open.**
 
-**Found by.** A model, by reading, while it fixed the repeated case.
+**Found by.** An independent tester, a model, on real processes.
 
-**How it showed.** An agent of 0.4.0 signs an offer, is upgraded, and loses its folder. It then signs other terms under that key, and both deals can be accepted.
+**How it showed.** An agent of 0.4.0 signs an offer, is upgraded, and loses its folder. It then signs another price under that key, and 8,000 Wh are billed for 4,000.
 
 **Cause.** A pledge is saved under the offer's key, and the earlier build's record holds only a hash of that.
 
-**What was tried.** A repeat brings the key, and now pledges it ([1655](1655-an-earlier-builds-offer-was-never-pledged.md)). Pledging under the offer's nonce would need no key, but such a pledge has no date. Every new offer would then have to look it up, which is the read from disk that dated keys spare the dealers. That was not built.
+**What was tried.** A repeat brings the key, so one fix pledged the offer then. That cured only the offers that are repeated before the loss, and made a repeat save a trade, which the tests of the stored ledgers forbid. It was undone.
+Pledging under the offer's nonce would need no key, but such a pledge has no date. Every new offer would then have to look it up, which is the read from disk that dated keys spare the dealers. That was not built.
 
-**Test.** `TestAnEarlierBuildsOfferThatIsNeverRepeatedKeepsItsKey`, which is expected to fail.
+**Test.** `TestAnEarlierBuildsOfferKeepsItsKey`, which is expected to fail.

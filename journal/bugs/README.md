@@ -606,8 +606,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1652](1652-a-billed-acceptance-was-withdrawn.md) | An acceptance that had got its receipt was withdrawn with 204 | fixed |
 | [1653](1653-offers-in-an-outage-kept-requests-out.md) | New offers in an outage kept repeats and trades out | fixed |
 | [1654](1654-a-pledge-dated-an-older-offer.md) | A pledge dated an older offer past the loss of its acceptance | fixed |
-| [1655](1655-an-earlier-builds-offer-was-never-pledged.md) | An earlier build's offer was not pledged when it was repeated | fixed |
-| [1656](1656-an-earlier-builds-offer-has-no-pledge.md) | An earlier build's offer that is never repeated has no pledge | open |
+| [1656](1656-an-earlier-builds-offer-has-no-pledge.md) | An earlier build's offer has no pledge | open |
 | [1666](1666-only-one-caller-heard-of-a-recovered-deal.md) | Of two programs at one agent, only the first was told of a recovered deal | fixed |
 | [1667](1667-a-stranger-stopped-the-agents-reads.md) | One request with no token stopped all of the agent's reads | fixed |
 | [1668](1668-the-default-limits-let-a-token-ruin-a-household.md) | Under the default limits, a token bound a household to 1.4 million | fixed |

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 type ledger struct{ err error }
@@ -25,7 +25,7 @@ func numbered(n int) (deals []int) {
 }
 
 func TestBadDealsHoldUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const bad = 5 * atOnce
 		outcomes, err := Each(t.Context(), ledger{}, numbered(2*bad), time.Minute, func(ctx context.Context, i int) error {
 			switch {
@@ -46,7 +46,7 @@ func TestBadDealsHoldUpNoOther(t *testing.T) {
 }
 
 func TestALedgerThatIsDownEndsTheLoop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var tried atomic.Int64
 		outcomes, err := Each(t.Context(), ledger{client.ErrUnavailable}, numbered(100*atOnce), time.Minute, func(ctx context.Context, _ int) error {
 			tried.Add(1)

@@ -102,6 +102,9 @@ func (a *Agent) claim(ctx context.Context, r client.Request, key string) (under 
 	if claimed && bareOf(first.Key) == key {
 		return earlier.Reference, nil
 	}
+	if !claimed && a.acceptedByEarlierBuild(r, key) {
+		return r.Offer.Reference, nil
+	}
 	if key != "" {
 		if r.Reference, err = client.BareKey(key); err != nil {
 			return "", err
@@ -152,6 +155,18 @@ func (a *Agent) checkUnaccepted(ctx context.Context, earlier client.Request) err
 		return nil
 	}
 	return err
+}
+
+// acceptedByEarlierBuild reports whether an earlier build took this very offer under the key. Its record then keeps the key from any other
+// offer, so the repeat needs no trade of its own. Release 0.2.0 noted only a fingerprint of the offer, which checkEarlierUse cannot look up.
+func (a *Agent) acceptedByEarlierBuild(r client.Request, key string) bool {
+	var used answer
+	name, err := a.answers.find("accept", key, &used)
+	if err == nil && used.Reference == "" && used.Request == fingerprint(r.Offer.Reference) {
+		used.Reference = r.Offer.Reference
+		err = a.answers.rewrite(name, used)
+	}
+	return err == nil && used.Reference == r.Offer.Reference
 }
 
 // checkEarlierUse refuses a key under which an earlier build accepted another offer. The ledger knows that trade only by the offer's reference.

@@ -23,9 +23,8 @@ type answers struct {
 
 // An answer is what the first request under a key asked for, and the offer that it got, if any.
 type answer struct {
-	Request string      `json:"request"`           // a fingerprint; empty once the offer's terms are erased
-	Offer   *deal.Offer `json:"offer,omitempty"`   // then with no more of them than the nonce and the expiry
-	Pledged bool        `json:"pledged,omitempty"` // the key has its pledge, which earlier builds did not save
+	Request string      `json:"request"`         // a fingerprint; empty once the offer's terms are erased
+	Offer   *deal.Offer `json:"offer,omitempty"` // then with no more of them than the nonce and the expiry
 
 	Reference string `json:"reference,omitempty"` // of the offer that an earlier build accepted under the key
 }
@@ -57,10 +56,6 @@ type offering struct {
 	expires        time.Time // as the request gives it, or zero
 	terms          func() (deal.Terms, error)
 	sign           func(deal.Terms) (*deal.Offer, error)
-
-	// pledge, unless it is nil, ties the key to an offer that an earlier build has signed, and reports whether the key has a pledge now.
-	// An offering that has it pledges each new offer in sign.
-	pledge func(*deal.Offer) bool
 }
 
 // once returns the offer that the first request under a key got. A request that fails does not use up its key.
@@ -83,35 +78,19 @@ func (s *answers) once(ctx context.Context, o offering) (*deal.Offer, error) {
 	case err != nil && !isNew:
 		return nil, err
 	case first.Request == asked:
-		s.pledgeEarlier(o, name, first, first.Offer)
 		return first.Offer, plain.SyncDir(s.dir) // its writer may not have got that far
 	}
 	terms, err := o.terms()
 	if err != nil {
 		return nil, err
 	} else if !isNew {
-		offer, err := first.withTerms(terms, o)
-		if err == nil {
-			s.pledgeEarlier(o, name, first, offer)
-		}
-		return offer, err
+		return first.withTerms(terms, o)
 	}
 	offer, err := o.sign(terms)
 	if err == nil && o.key != "" {
-		err = s.create(name, answer{Request: asked, Offer: offer, Pledged: o.pledge != nil})
+		err = s.create(name, answer{Request: asked, Offer: offer})
 	}
 	return offer, err
-}
-
-// pledgeEarlier pledges an earlier build's offer when it is repeated. That cannot be done sooner, since its record holds only a hash of the key.
-func (s *answers) pledgeEarlier(o offering, name string, first answer, offer *deal.Offer) {
-	if o.pledge == nil || first.Pledged {
-		return
-	}
-	first.Pledged = o.pledge(offer)
-	if first.Pledged {
-		_ = s.rewrite(name, first) // or else the next repeat finds the pledge again
-	}
 }
 
 // withTerms returns an answer's offer if its signature is of these terms, however the request has spelled them.

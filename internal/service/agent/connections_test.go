@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 // pipes is a listener whose connections stay inside a bubble of simulated time.
@@ -33,7 +35,9 @@ func (l pipes) send(t *testing.T, request string) net.Conn {
 	near, far := net.Pipe()
 	l.conns <- far
 	t.Cleanup(func() { near.Close() })
-	go io.WriteString(near, request)
+	if request != "" { // an empty write would hold the pipe's mutex, on which simulated time stands still
+		go io.WriteString(near, request)
+	}
 	return near
 }
 
@@ -71,7 +75,7 @@ func TestStrangersTakeNoPlaceThatACallerNeeds(t *testing.T) {
 		"half a header":           "GET /",
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				l := serveWithNoLedger(t)
 				caller := l.send(t, withToken)
 				requireAnswer(t, caller)
@@ -97,7 +101,7 @@ func TestStrangersTakeNoPlaceThatACallerNeeds(t *testing.T) {
 }
 
 func TestOnlySoManyStrangersStayConnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := serveWithNoLedger(t)
 		caller := l.send(t, withToken)
 		requireAnswer(t, caller)
@@ -116,7 +120,7 @@ func TestOnlySoManyStrangersStayConnected(t *testing.T) {
 }
 
 func TestACallerThatOpensManyConnectionsBeforeItWritesLosesNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := serveWithNoLedger(t)
 		var callers sync.WaitGroup
 		for range 4 * fewStrangers {

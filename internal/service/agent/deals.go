@@ -58,9 +58,8 @@ func (a *Agent) offer(ctx context.Context, in *offerInput) (*reply[*deal.Offer],
 	}
 	offer, err := a.answers.once(ctx, offering{
 		operation: "offer", key: in.Key, request: p, expires: p.Expires,
-		terms:  func() (deal.Terms, error) { return terms, nil },
-		sign:   func(terms deal.Terms) (*deal.Offer, error) { return a.propose(ctx, in.Key, terms) },
-		pledge: func(offer *deal.Offer) bool { return a.pledgeSigned(ctx, in.Key, offer) },
+		terms: func() (deal.Terms, error) { return terms, nil },
+		sign:  func(terms deal.Terms) (*deal.Offer, error) { return a.propose(ctx, in.Key, terms) },
 	})
 	if err != nil {
 		return nil, err
@@ -133,19 +132,6 @@ func earliestUnder(key string) time.Time {
 		return time.Time{}
 	}
 	return keyTime.Add(-client.KeyLead)
-}
-
-// pledgeSigned is offering.pledge. The offer has been given out already, so an outage only delays its repeat a little.
-// The pledge names the offer's own expiry. A request with none would make another deal after a lost disk, and is refused then.
-func (a *Agent) pledgeSigned(ctx context.Context, key string, offer *deal.Offer) bool {
-	key, err := client.BareKey(key)
-	if err != nil { // no new offer is signed under such a key
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, leastLookup)
-	defer cancel()
-	_, err = a.pledge(ctx, key, offer.Terms)
-	return err == nil || errors.Is(err, client.ErrReplayed)
 }
 
 // pledge ties a bare key to some terms on the ledger. It returns the time of the pledge, which is the same for every copy of the profile.

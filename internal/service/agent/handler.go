@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -53,14 +54,20 @@ func (a *Agent) handler() http.Handler {
 
 	limiters := map[string]*semaphore.Weighted{http.MethodPost: semaphore.NewWeighted(postPlaces), http.MethodGet: semaphore.NewWeighted(getPlaces)}
 	waiting := semaphore.NewWeighted(waitPlaces)
+	description := sync.OnceValue(func() []byte { return mustMarshal(api.OpenAPI()) }) // Huma's own handler fills its cache with no lock
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w = patientWriter{w}
 		if err := a.check(w, r); err != nil {
 			refuse(w, err)
 			return
 		}
-		// These must answer in an outage too, when all other calls hang. Anybody may ask for the last, so it must take no caller's place.
-		urgent := r.URL.Path == outboxPath || r.URL.Path == healthPath || r.URL.Path == metricsPath || r.URL.Path == openAPIPath
+		if r.URL.Path == openAPIPath { // anybody may ask for it, so it takes no caller's place
+			w.Header().Set("Content-Type", "application/openapi+json")
+			_, _ = w.Write(description()) // the caller may be gone
+			return
+		}
+		// These must answer in an outage too, when all other calls hang.
+		urgent := r.URL.Path == outboxPath || r.URL.Path == healthPath || r.URL.Path == metricsPath
 		if limiter := limiters[r.Method]; limiter != nil && !urgent {
 			places := placesOf(r)
 			if limiter.Acquire(r.Context(), places) != nil {

@@ -12,10 +12,11 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 )
 
 func TestOffersThatWaitForTheLedgerKeepNoOtherRequestOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &answers{records: records{t.TempDir()}}
 		outage, end := context.WithCancel(t.Context())
 		posts, waiting := semaphore.NewWeighted(postPlaces), semaphore.NewWeighted(waitPlaces)
