@@ -44,6 +44,19 @@ The other was that the office is the first to open a restored file, but [a look 
 | Give each file a large random cookie, by a commit that is alone in the log. | Chosen. |
 | Empty the log whenever it has been copied and no commit has come since. | Chosen. Under load it would make commits wait for the disk, so there it is skipped. |
 
+## What a third tester broke
+
+Emptying the log had a cost that we missed. [Another program's commit](bugs/1622-a-log-of-another-programs-changes-ruined-a-backup.md) can now be alone in it, and need not write the header, so the log has no stamp to judge by.
+
+| Option, weighed by reading | Verdict |
+|---|---|
+| Always rename such a log. | Beside its own file that loses the other program's commits, and tears the file if a checkpoint was under way. |
+| Rename it if the file alone passes `integrity_check`. | It reads every page, and still loses those commits. |
+| Keep a stamped header in the log at all times. | Any program would replay that over a backup, which undoes the fix of 1617. |
+| Keep the last stamp in a third file. | It must be synced with every commit, or a power cut makes the office's own file look like a backup. |
+| Empty the log within a second, whoever wrote it. | Chosen. It makes the case rare. |
+| Refuse to start in what is left, and give the step for each case. | Chosen. Only the operator knows whether the file was replaced. |
+
 ## What is left
 
 An office that dies within about a second of a commit, or beside a long reader, leaves a log that is not empty. No code of ours runs when another program replays that over a backup, so the guide's restore moves the dead office's files away first.

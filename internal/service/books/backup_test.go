@@ -1,11 +1,13 @@
 package books_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +42,12 @@ func TestACopyOfAQuietOfficesFileHasEveryTrade(t *testing.T) {
 			if got := open(t, copyFile(t, file, markettest.Databases["SQLite"](t)), m).Position(); got != uint64(count) {
 				t.Errorf("the copy has %d trades of %d", got, count)
 			}
+		}
+		must(t, otherProgram(t, file, `REINDEX`).Close())
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		if log, err := os.Stat(file + "-wal"); err != nil || log.Size() != 0 {
+			t.Errorf("another program's commit stays in the log (%v)", err)
 		}
 	})
 }
@@ -112,6 +120,38 @@ func TestALogIsNotReplayedOverABackupWhoseHeaderLooksLikeItsFiles(t *testing.T) 
 	}
 }
 
+// A change by another program need not write the file's header, and then nothing in the log says which file it is for.
+func TestALogOfAnotherProgramsChangesAloneIsNeverGuessedAt(t *testing.T) {
+	t.Parallel()
+	newFile := func() string { return filepath.Join(t.TempDir(), "books.db") }
+	m, live := markettest.New(t, names...), newFile()
+	trades := medley(m, 60)
+	must(t, open(t, live, m, trades[:10]...).Close())
+	copied, backedUp := copyFile(t, live, newFile()), copyFile(t, live, newFile())
+	must(t, otherProgram(t, backedUp, `PRAGMA schema_version = 1`).Close()) // as after .backup
+	must(t, open(t, live, m, trades...).Close())
+	must(t, otherProgram(t, live, `CREATE TABLE notes (note); INSERT INTO notes VALUES ('old')`).Close())
+	otherProgram(t, live, `UPDATE notes SET note = 'new'`)
+	own := copyFile(t, live, newFile())
+
+	copyFile(t, live+"-wal", backedUp+"-wal")
+	b := open(t, backedUp, m)
+	if aside, _ := filepath.Glob(backedUp + "-wal.*"); b.Position() != 10 || len(aside) != 1 {
+		t.Errorf("the backup of 10 trades opens with %d, and these are set aside: %v", b.Position(), aside)
+	}
+	for _, file := range []string{copied, own} {
+		copyFile(t, live+"-wal", file+"-wal")
+		if _, err := books.Open(t.Context(), file, m.Roster.Ledger); err == nil || !strings.Contains(err.Error(), "another program's changes") {
+			t.Fatalf("opening gives %v", err)
+		}
+	}
+	must(t, os.Remove(copied+"-wal"))
+	otherProgram(t, own, `PRAGMA wal_checkpoint(truncate)`)
+	if restored, kept := open(t, copied, m).Position(), open(t, own, m).Position(); restored != 10 || kept != 60 {
+		t.Errorf("after the steps that the error gives, the backup has %d trades of 10, and the office's own file %d of 60", restored, kept)
+	}
+}
+
 func TestAStopFailsIfAReaderKeepsCommitsOutOfTheFile(t *testing.T) {
 	t.Parallel()
 	m, file := markettest.New(t, names...), markettest.Databases["SQLite"](t)
@@ -129,6 +169,23 @@ func TestAStopFailsIfAReaderKeepsCommitsOutOfTheFile(t *testing.T) {
 			t.Errorf("the copy has %d trades of 12", got)
 		}
 	})
+}
+
+func TestAStopThatInterruptsTheOpeningCompletesTheFile(t *testing.T) {
+	t.Parallel()
+	m, live, crashed := markettest.New(t, names...), filepath.Join(t.TempDir(), "books.db"), filepath.Join(t.TempDir(), "books.db")
+	open(t, live, m, medley(m, 12)...)
+	copyFile(t, live, crashed)
+	copyFile(t, live+"-wal", crashed+"-wal")
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	incomplete, err := books.WithBooks(stopped, crashed, m.Roster.Ledger, func(*books.Books) error { return nil })
+	if incomplete != nil || err == nil {
+		t.Fatalf("the opening gives %v, and the stop %v", err, incomplete)
+	}
+	if got := open(t, copyFile(t, crashed, markettest.Databases["SQLite"](t)), m).Position(); got != 12 {
+		t.Errorf("the copy has %d trades of 12", got)
+	}
 }
 
 func TestTablesThatGoBackAtTheSamePositionEndTheOffice(t *testing.T) {

@@ -102,6 +102,7 @@ type Books struct {
 	copier  *sql.DB // for SQLite's checkpoints, which must not wait for a reader while they hold up the writer
 	ledger  digest.Hash
 
+	logPath  string // that of SQLite's write-ahead log
 	staleLog string // where Open has moved a log of SQLite's that did not fit the file, if it has
 
 	reading   *semaphore.Weighted // the readers' connections
@@ -135,21 +136,34 @@ var scanners = min(runtime.GOMAXPROCS(0), 8)
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {
+	b := newBooks(ledger)
+	if err := b.open(ctx, database); err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+func newBooks(ledger digest.Hash) *Books {
 	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1)}
 	b.totalsGone = make(chan struct{}, 1)
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)
 	b.beforeCommit = func([]*client.Trade, *client.Roster) {}
+	return b
+}
+
+// open leaves its connections for Close even if it fails, so that CompleteFile can use them.
+func (b *Books) open(ctx context.Context, database string) error {
 	if err := b.connect(ctx, database); err != nil {
-		return nil, code.BadConfig.Errorf("database: %v", err)
+		return code.BadConfig.Errorf("database: %v", err)
 	}
 	if err := b.resume(ctx); err != nil {
-		b.Close()
-		return nil, code.BadConfig.Errorf("database: %s", strings.TrimPrefix(err.Error(), "database: "))
+		return code.BadConfig.Errorf("database: %s", strings.TrimPrefix(err.Error(), "database: "))
 	}
 	b.probed.Store(new(time.Now()))
-	return b, nil
+	return nil
 }
 
 // openSilence is maxSilence while the books are opened. A migration builds an index in one statement.

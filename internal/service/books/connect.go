@@ -23,7 +23,6 @@ func (b *Books) connect(ctx context.Context, database string) (err error) {
 		err = b.connectSQLite(ctx, database)
 	}
 	if err != nil {
-		b.Close()
 		return err
 	}
 	b.prober.SetMaxOpenConns(2)
@@ -46,10 +45,12 @@ func (b *Books) connectPostgres(database string) error {
 }
 
 func (b *Books) connectSQLite(ctx context.Context, database string) error {
+	b.dialect = sqlite
 	path, err := createPrivate(database)
 	if err != nil {
 		return err
 	}
+	b.logPath = path + "-wal"
 	if b.staleLog, err = setStaleLogAside(path); err != nil {
 		return err
 	}
@@ -63,7 +64,6 @@ func (b *Books) connectSQLite(ctx context.Context, database string) error {
 	// A power cut may undo the last commits, each of them whole. Those trades are then read again.
 	forWriter := file + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-262144)&_pragma=wal_autocheckpoint(65536)"
 	forReaders := file + "&_pragma=query_only(true)"
-	b.dialect = sqlite
 	b.writer, err = sql.Open("sqlite", forWriter)
 	if err != nil {
 		return err

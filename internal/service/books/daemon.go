@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/stall"
+	"tidewater.example/sealed/internal/crypto/digest"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/service/books/watchers"
 	"tidewater.example/sealed/internal/service/daemon"
@@ -81,33 +82,43 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		watching.Go(func() { stall.NewWatch(log, metrics).Run(ctx, waits) })
-		b, err := Open(ctx, c.Database, m.Ledger().ID())
-		if err != nil {
-			return err
-		}
-		defer b.Close()
-		b.Zone = c.Location()
-		opened.Store(b)
-		if b.staleLog != "" {
-			log.Warn("the database's file has been replaced, as by a backup, so the log of the one before it was set aside", "file", b.staleLog)
-		}
-		if unchecked := b.unchecked.Load(); unchecked > 0 {
-			log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)
-		}
-		metrics.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
-			func() float64 { return float64(b.Position()) }))
-		log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)
-		waiting := func(err error) { log.Warn("no gateway has answered for a minute", "error", err) }
-		w := Watching{
-			Proofs: c.Proofs, Keep: time.Duration(c.ProofDays) * 24 * time.Hour, Capacity: c.WatchersPerProcess,
-			Limits: watchers.Limits{Workers: c.MaxProcesses - 1, WorkersLog: o.Log}, Metrics: metrics,
-		}
-		err = Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
-		if incomplete = b.CompleteFile(context.WithoutCancel(ctx)); incomplete != nil {
+		var err error
+		incomplete, err = withBooks(ctx, c.Database, m.Ledger().ID(), func(b *Books) error {
+			b.Zone = c.Location()
+			opened.Store(b)
+			if b.staleLog != "" {
+				log.Warn("the database's file has been replaced, as by a backup, so the log of the one before it was set aside", "file", b.staleLog)
+			}
+			if unchecked := b.unchecked.Load(); unchecked > 0 {
+				log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)
+			}
+			metrics.MustRegister(prometheus.NewGaugeFunc(
+				prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
+				func() float64 { return float64(b.Position()) }))
+			log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)
+			waiting := func(err error) { log.Warn("no gateway has answered for a minute", "error", err) }
+			w := Watching{
+				Proofs: c.Proofs, Keep: time.Duration(c.ProofDays) * 24 * time.Hour, Capacity: c.WatchersPerProcess,
+				Limits: watchers.Limits{Workers: c.MaxProcesses - 1, WorkersLog: o.Log}, Metrics: metrics,
+			}
+			return Run(ctx, m.OnDelay(time.Minute, waiting), b, listener, w, log)
+		})
+		if incomplete != nil && ctx.Err() != nil {
 			log.Error("failed to copy the database's log into its file", "error", incomplete)
 		}
 		return err
 	})
 	return cmp.Or(err, incomplete)
+}
+
+// withBooks opens the books for use, and completes their file before it closes them. It does that
+// even if the context's end interrupts the opening, since an earlier office may have left commits in the log.
+func withBooks(ctx context.Context, database string, ledger digest.Hash, use func(*Books) error) (incomplete, err error) {
+	b := newBooks(ledger)
+	defer b.Close()
+	err = b.open(ctx, database)
+	if err == nil {
+		err = use(b)
+	}
+	return b.CompleteFile(context.WithoutCancel(ctx)), err
 }

@@ -26,6 +26,8 @@ const (
 	MaxUnjudged, JudgedTogether, MaxRoundsBytes = maxUnjudged, judgedTogether, maxRoundsBytes
 )
 
+var WithBooks = withBooks
+
 // Commit adds trades with the verdicts given, which spares a test from signing millions.
 func (b *Books) Commit(ctx context.Context, trades []*client.Trade, verdicts []deal.Verdict) error {
 	batch := make([]*posting, len(trades))

@@ -92,15 +92,17 @@ func fits(file *fileHeader, log io.ReaderAt) (bool, error) {
 	var frame [frameHeaderBytes + fileHeaderBytes]byte
 	_, err := log.ReadAt(header[:], 0)
 	pageSize, salts := int64(binary.BigEndian.Uint32(header[8:])), header[16:24]
-	fitting := true
+	fitting, committed, hasHeader := true, false, false
 	for at := int64(logHeaderBytes); err == nil; at += frameHeaderBytes + pageSize {
 		_, err = log.ReadAt(frame[:], at)
 		if err != nil || !bytes.Equal(frame[8:16], salts) { // other salts mark what is left of an earlier log
 			break
 		}
+		committed = committed || binary.BigEndian.Uint32(frame[4:]) != 0 // only a commit's last frame gives the file's length
 		if page := binary.BigEndian.Uint32(frame[:]); page != 1 {
 			continue
 		}
+		hasHeader = true
 		logged := (*fileHeader)(frame[frameHeaderBytes:])
 		// Another program's commit keeps the stamp, and may raise the cookie.
 		hasState := logged.field(stampAt) == file.field(stampAt) && logged.field(cookieAt) >= file.field(cookieAt)
@@ -114,11 +116,23 @@ func fits(file *fileHeader, log io.ReaderAt) (bool, error) {
 			fitting = false
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
 	}
-	return fitting, err
+	othersAlone := committed && !hasHeader // each of the office's own commits writes the header
+	switch {
+	case othersAlone && file.adopted():
+		return false, errUnknownLog
+	case othersAlone:
+		return file.field(stampAt) == 0, nil // a stamp with a small cookie marks a copy by .backup
+	}
+	return fitting, nil
 }
+
+// errUnknownLog leaves the choice to the operator. Replaying such a log would ruin a backup, and
+// setting it aside would lose its commits, or tear a file that a checkpoint had half written.
+var errUnknownLog = errors.New("its log, whose name ends in -wal, has only another program's changes, and nothing shows that they were made to this file; " +
+	`if the file has been replaced by a backup, move the log away, and otherwise run sqlite3 FILE "PRAGMA wal_checkpoint(truncate)"`)
 
 // setStaleLogAside renames a log that does not fit the database at a path, and returns its new name, or nothing.
 // It is not removed, since together with the file that was replaced it may hold the only copy of a trade.
