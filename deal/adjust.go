@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 // MaxRevision bounds the Revision of an Adjustment.
@@ -68,6 +69,12 @@ func adjustAs(ctx context.Context, m *client.Member, terms *Terms, a Adjustment,
 	members, err := membersToTell(ctx, m, terms, "adjust")
 	if err != nil {
 		return nil, err
+	}
+	if len(members) == 1 {
+		// A gateway may hold the one trade after this call has ended. With no first half, only this shows a later caller that it must be overridden.
+		if _, err := m.Withdraw(ctx, officeapi.AnnouncementKey(m.Ledger().KeyMark(), terms.idOn(m.Ledger()), a.Revision)); err != nil {
+			return nil, fmt.Errorf("%w; the deal keeps its amount", err)
+		}
 	}
 	for _, to := range members {
 		receipt, _, err := m.Place(ctx, client.Order{

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -59,5 +60,27 @@ func halfadjust(ts *testscript.TestScript, _ bool, args []string) {
 		Reference: fmt.Sprint("sealed/adjust/", v.Deal, "/", a.Revision, "/2/", v.Terms.Seller), To: v.Terms.Seller,
 		Body: func(_, _ client.Address) ([]byte, error) { return body, nil },
 	})
+	ts.Check(err)
+}
+
+// announced PROFILE TRADE REVISION checks that a revision which is whole with one trade was announced. It then announces the next,
+// which is all that the ledger has of a run that was killed while a gateway held that revision's trade.
+func announced(ts *testscript.TestScript, _ bool, args []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	defer cancel()
+	m, err := client.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	defer m.Close()
+	id, err := client.ParseID(args[1])
+	ts.Check(err)
+	_, v, err := deal.Read(ctx, m, id)
+	ts.Check(err)
+	revision, _ := strconv.ParseUint(args[2], 10, 64)
+	key := func(revision uint64) string { return officeapi.AnnouncementKey(m.Ledger().KeyMark(), v.Deal, revision) }
+	_, err = m.Outcome(ctx, client.Order{Reference: key(revision), To: deal.Office, Body: func(_, _ client.Address) ([]byte, error) { return []byte{0}, nil }})
+	if !errors.Is(err, client.ErrEnded) {
+		ts.Fatalf("revision %d was not announced: %v", revision, err)
+	}
+	_, err = m.Withdraw(ctx, key(revision+1))
 	ts.Check(err)
 }

@@ -37,3 +37,8 @@ func MeteredSpan(reason string, delivery Delivery) (read Delivery, isMetered boo
 	}
 	return Delivery{Start: min(from.Unix(), delivery.Start), End: max(to.Unix(), delivery.End)}, isMetered
 }
+
+// AnnouncementKey returns the order key that is ended before a revision is sent that is whole with one trade. The deal is given by its ID.
+func AnnouncementKey(keyMark string, deal fmt.Stringer, revision uint64) string {
+	return fmt.Sprint(keyMark, "sealed/adjust/", deal.String(), "/", revision, "/begun")
+}

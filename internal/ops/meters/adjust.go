@@ -51,6 +51,10 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 		if err != nil {
 			return report, errors.Join(append(failures, err)...)
 		}
+		unknown, err := a.markAnnounced(ctx, findings)
+		if err != nil {
+			return report, errors.Join(append(failures, err)...)
+		}
 		s, err := sortOut(findings, readings, a.Confirmed)
 		if err != nil {
 			return report, err
@@ -60,7 +64,7 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 		switch {
 		case a.DryRun || len(due) == 0:
 			report.Changed = append(report.Changed, due...)
-			return report, errors.Join(slices.Concat(failures, s.unsettled)...)
+			return report, errors.Join(slices.Concat(failures, s.unsettled, unknown)...)
 		case pass == maxPasses:
 			return report, client.ErrUnavailable.Errorf("the office still has %d deals at other amounts than the readings give; "+
 				"see that no other run is adjusting them, and run this again", len(due))
@@ -151,6 +155,37 @@ func markStale(findings []Finding, stale, recorded []office.StaleShare) {
 			f.IsStale = f.IsStale || f.read.Start < recorded[k].From.Unix() || f.read.End > recorded[k].To.Unix()
 		}
 	}
+}
+
+// markAnnounced marks the deals that seem right, but for which a stopped run may have left an adjustment in flight that is whole by itself.
+// Those are deals with a party that is no member. For any other, the office has the first half, and lists the deal as stale.
+// It returns an outcome for each deal that it has asked about, so that one which is out of reach holds up no other.
+func (a *Adjuster) markAnnounced(ctx context.Context, findings []Finding) (outcomes []error, _ error) {
+	roster, inForce, err := a.Member.RosterInForce(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if card, _ := roster.ByKey(a.Member.Address().Sign); card.Name != deal.Office { // a dry run, by one who cannot ask for the office's keys
+		return nil, nil
+	}
+	var lone []*Finding
+	for i := range findings {
+		f := &findings[i]
+		_, hasSeller := roster.Holder(f.Seller, inForce.Number)
+		_, hasBuyer := roster.Holder(f.Buyer, inForce.Number)
+		if f.seemsRight() && !(hasSeller && hasBuyer) {
+			lone = append(lone, f)
+		}
+	}
+	return bulk.Each(ctx, a.Member, lone, a.Timeout, func(ctx context.Context, f *Finding) error {
+		key := officeapi.AnnouncementKey(a.Member.Ledger().KeyMark(), f.Deal, f.Revision+1)
+		receipt, err := a.Member.Outcome(ctx, client.Order{Reference: key, To: deal.Office, Body: func(_, _ client.Address) ([]byte, error) { return []byte{0}, nil }})
+		f.IsStale = receipt != nil
+		if f.IsStale || errors.Is(err, client.ErrUnknownID) {
+			return nil
+		}
+		return fmt.Errorf("%w; it is unknown whether %v has an adjustment in flight, so run this again", err, &f.Sale)
+	})
 }
 
 // adjust reads the deal's terms from the ledger, since the adjustment must carry them. That also checks the office's word.

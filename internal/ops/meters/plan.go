@@ -65,6 +65,9 @@ func (f *Finding) HasReadings() bool { return f.metered > 0 }
 // Whole reports whether the readings cover all of the delivery.
 func (f *Finding) Whole() bool { return f.metered == f.End.Sub(f.Start) }
 
+// seemsRight reports whether nothing that is known calls for an adjustment of a sale that has all its readings.
+func (f *Finding) seemsRight() bool { return f.Whole() && f.DeliveredWh() == f.BilledWh && !f.IsStale }
+
 // crowdedOutBy is how many times over a seller must have sold what it fed in, before a deal that its meter serves waits for a person.
 // A cloud does not do that, and a sham deal does. No limit rules such deals out: see journal/one-meaning.md.
 const crowdedOutBy = 100

@@ -28,7 +28,7 @@ func sortOut(findings []Finding, readings Readings, confirmed []Doubt) (s sortin
 			if err := f.checkPart(); err != nil {
 				s.unsettled = append(s.unsettled, err)
 			}
-		case f.DeliveredWh() == f.BilledWh && !f.IsStale:
+		case f.seemsRight():
 			s.standing++
 		case f.isCrowdedOut() && !slices.Contains(confirmed, Oversold):
 			s.unsettled = append(s.unsettled, client.ErrMalformed.Errorf("%v keeps its amount: the meter shows %d of its %d Wh, but the seller's other deals would leave it %d; "+

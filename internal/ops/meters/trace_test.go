@@ -3,7 +3,6 @@ package meters
 import (
 	"testing"
 
-	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/office"
 )
@@ -33,15 +32,6 @@ func TestARunThatLowersNothingLeavesATrace(t *testing.T) {
 	knownbug.Fails(t, 1582, `the run saves nothing`, func(t *testing.T) {
 		if len(dueFor(t, 10, 10)) == 0 {
 			t.Error("the run saves nothing")
-		}
-	})
-}
-
-func TestAHeldAdjustmentDoesNotOutliveACorrectedRun(t *testing.T) {
-	knownbug.Fails(t, 1583, `the held adjustment counts`, func(t *testing.T) {
-		held := deal.Adjustment{Revision: 1, AmountWh: uint64(dueFor(t, 10, 3)[0].DeliveredWh()), Alone: true}
-		if due := dueFor(t, 10, 10); len(due) == 0 || due[0].Revision+1 < held.Revision { // one that is saved takes the held one's order key
-			t.Errorf("the held adjustment counts, and bills %d Wh of 10", held.AmountWh)
 		}
 	})
 }
