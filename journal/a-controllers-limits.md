@@ -85,6 +85,21 @@ A watch does not say which written-off trades its office lacks, so it would be a
 
 The rule that a new folder deals while no office answers is reversed. The test of an outage had used new folders, and now has an office list their deals first.
 
+## What the count still missed
+
+A tester of that design passed the limit in three ways, and used it up in two (bugs 1690 to 1694). Two parts had still been told of events. An offer was stored and then taken back, and the command had to report its refusals.
+An offer is now reserved in memory until its pledge is saved, and a command's acceptance is judged by the outbox and by a lock that ends with its process.
+
+| How a trial can find its own key's offer | Verdict |
+|---|---|
+| Pledge first, and judge only the real offer | A request that is refused would use up its key, and cost a trade. |
+| Look the pledge up before each refusal | It costs a call, and makes `over_limit` unknown in an outage. |
+| Store the key's hash in each commitment | The office's list and the records of 0.4.0 lack it. |
+| Give the terms the expiry of each like deal, and compare the IDs (chosen) | An ID begins with its expiry, and the nonce comes from the key. It needs no state and no call, and runs only after a refusal. |
+
+The command could have renamed the commitments' own mark. But it would race with the agent's removal of that mark on a full disk, and could so keep a mark alive that must go. So the notes have their own.
+A note that is removed or restored away before the agent has taken it is lost. Its deal comes back with the office's list, but an open offer does not.
+
 ## An offer's fate
 
 The inbox could say it only to a caller that had followed it from before the offer was made. The agent does not know that position, since signing an offer makes no call, and a guess from the

@@ -58,6 +58,7 @@ func TestAControllerNeedsOnlyTheAgent(t *testing.T) {
 	t.Run("keys", func(t *testing.T) { enrollAndReplaceTheKey(t, c, "house") })
 	t.Run("false office", func(t *testing.T) { outliveAFalseOffice(t, c) })
 	t.Run("refused acceptance", func(t *testing.T) { forgetARefusedAcceptance(t, c) })
+	t.Run("repeated offers", func(t *testing.T) { countEachOfferOnce(t, c) })
 	t.Run("other deals", func(t *testing.T) { countOtherDeals(t, c) })
 	t.Run("keys beside a dead gateway", func(t *testing.T) {
 		gateway, err := c.Named("g1")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,6 +26,24 @@ func forgetARefusedAcceptance(t *testing.T, c *devnet.Cluster) {
 	taker = start(t, taker.profile)
 	taker.call(200, "POST /v1/deals?wait=300", client.NewKey(), offer(600_001))
 	taker.passes("max_wh_per_quarter", "POST /v1/deals?wait=300", client.NewKey(), refused)
+}
+
+// countEachOfferOnce has m5 repeat two offers that agent/keys lacks, and that together use up its limit.
+func countEachOfferOnce(t *testing.T, c *devnet.Cluster) {
+	p, taken := start(t, c.ProfileDir("m5")), client.NewKey()
+	p.repeat("POST /v1/offers", taken, termsOf(1, "m2", ""))
+	first := p.call(200, "POST /v1/offers", "with no time", termsOf(6000, "m2", ""))
+	must(t, os.RemoveAll(filepath.Join(p.profile, "agent", "keys")))
+	if again := p.call(200, "POST /v1/offers", "with no time", termsOf(6000, "m2", "")); again != first {
+		t.Errorf("one key gave two offers:\n%s\n%s", first, again)
+	}
+	p.passes("max_wh_per_quarter", "POST /v1/offers", "another with no time", termsOf(6000, "m2", ""))
+
+	// The command signs other terms under a pledged key, so the agent's pledge of those fails.
+	must(t, exec.Command(c.Command[0], "deal", "offer", "--profile", p.profile, "--ref", taken, "--to", "m2", "--buy", "--wh", "3999", "--price", "0",
+		"--start", delivery.Format(time.RFC3339), "--timeout", "5m").Run())
+	p.refuses(422, "replayed", "POST /v1/offers", taken, termsOf(3999, "m2", ""))
+	p.passes("max_wh_per_quarter", "POST /v1/offers", client.NewKey(), termsOf(1, "m2", ""))
 }
 
 // To the agent, a delivery that is long past looks like a coming one does under a clock that is fast.

@@ -137,22 +137,19 @@ func (c *dealAccept) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, err := offer.Request(member, c.Ref); err != nil { // another member's offer must not count
-			return err
-		}
-		refused, err := notes.LeaveAcceptance(c.Profile, offer)
+		request, err := offer.Request(member, c.Ref) // another member's offer must not count
 		if err != nil {
 			return err
 		}
+		done, err := notes.LeaveAcceptance(c.Profile, offer, request.Reference)
+		if err != nil {
+			return err
+		}
+		defer done()
 		if c.Ref != "" {
-			err = printAnswer(deal.AcceptUnder(ctx, outbox, offer, c.Ref))
-		} else {
-			err = printReceipt(deal.Accept(ctx, outbox, offer))
+			return printAnswer(deal.AcceptUnder(ctx, outbox, offer, c.Ref))
 		}
-		if client.IsRefusal(err) { // the agent asks the office whether the offer is accepted all the same
-			refused()
-		}
-		return err
+		return printReceipt(deal.Accept(ctx, outbox, offer))
 	})
 }
 

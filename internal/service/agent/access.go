@@ -13,11 +13,12 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/base/text"
+	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // TokenFile is the file of a profile that holds the token. Whoever can read it can trade as the member.
-const TokenFile = "agent.token"
+const TokenFile = notes.TokenFile
 
 var validToken = regexp.MustCompile(`^[!-~]{22,512}$`)
 

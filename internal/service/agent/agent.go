@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
 	"tidewater.example/sealed/internal/storage/profiles"
 	"tidewater.example/sealed/office"
@@ -61,6 +60,7 @@ type Agent struct {
 
 	commitments  commitments
 	census       census
+	pledges      pledgeHealth
 	tally        tally
 	officeCalls  *semaphore.Weighted           // see withOffice
 	firstOffices atomic.Pointer[office.Client] // see openOffices
@@ -80,6 +80,7 @@ func Open(o Options) (*Agent, error) {
 	}
 	a := &Agent{options: o, member: m, unlock: func() {}, officeCalls: semaphore.NewWeighted(maxOfficeCalls)}
 	a.opened, a.profileDue = credentialsOf(p), make(chan struct{}, 1)
+	a.pledges.doubted = make(chan struct{}, 1)
 	a.queue = newQueue(a, o.Log)
 	a.upgrader.log, a.upgrader.step = o.Log, a.upgrade
 	if err := a.openFiles(filepath.Join(o.Profile, stateFolder)); err != nil {
@@ -111,9 +112,6 @@ func (a *Agent) openFiles(dir string) error {
 		return err
 	}
 	if err := a.commitments.open(filepath.Join(dir, "commitments"), a.options.Log); err != nil {
-		return err
-	}
-	if err := plain.MakeDir(notes.Folder(a.options.Profile)); err != nil {
 		return err
 	}
 	a.census.open()
@@ -150,6 +148,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	background.Go(func() { a.answers.keepErasing(ctx) })
 	background.Go(func() { a.keepReleasing(ctx) })
+	background.Go(func() { a.keepTakingNotes(ctx) })
 	background.Go(func() { a.keepCounting(ctx) })
 	a.watches.ctx = ctx
 	defer a.watches.close()
@@ -160,6 +159,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	a.resume(ctx, 0)
 	background.Go(func() { a.keepResuming(ctx) })
+	background.Go(func() { a.pledges.keepChecking(ctx, a.drainGap, a.member.NewKey, a.pledgeNothing) })
 	server := newServer(ctx, a.handler(), maxStrangers(), a.options.Log)
 	defer server.Close()
 	failed, ended := make(chan error, 1), make(chan error, 1)

@@ -117,7 +117,7 @@ func (s *census) await(ctx context.Context, c commitment, complete func() bool) 
 	first, _ := s.facts()
 	for asked := false; ; asked = true {
 		f, changed := s.facts()
-		current := f.watching || f.lists > first.lists
+		current := f.watching && complete() || f.lists > first.lists
 		if current && !c.Start.Before(f.from) && !c.End.After(f.to) {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/agent/notes"
 )
 
@@ -85,22 +86,52 @@ func fullestQuarter(c commitment, others []commitment) (fullest load) {
 	return fullest
 }
 
-// maxTickets bounds a record. An offer that is accepted under more keys counts until its deadline.
-const maxTickets = 16
+const (
+	// maxTickets bounds a record. An offer that is accepted under more keys has only anyTicket.
+	maxTickets = 16
+	// anyTicket stands for every entry of the outbox that may accept the offer.
+	anyTicket = "any"
+)
 
 // ticketsWith returns a deal's tickets once another commitment to it is known, which has one ticket or none.
 func ticketsWith(held []string, c commitment) []string {
-	if len(held) == 0 || len(c.Tickets) == 0 {
-		return nil
-	}
-	i := slices.Index(held, c.Tickets[0])
 	switch {
-	case c.Refused && i >= 0:
-		return slices.Replace(slices.Clone(held), i, i+1, "refused") // which no entry has
-	case c.Refused, i >= 0:
+	case len(held) == 0, len(c.Tickets) == 0:
+		return nil
+	case held[0] == anyTicket, slices.Contains(held, c.Tickets[0]):
 		return held
 	case len(held) >= maxTickets:
-		return nil
+		return []string{anyTicket}
 	}
 	return slices.Concat(held, c.Tickets)
+}
+
+// liveTickets says which acceptances the entries of an outbox may still save, or may have saved.
+type liveTickets struct {
+	tickets   map[string]bool
+	deadlines map[int64]bool // of the offers that those entries accept
+	plain     bool           // one of them is a trade, whose body may accept any offer
+}
+
+func liveTicketsOf(entries []client.Queued) liveTickets {
+	live := liveTickets{tickets: make(map[string]bool), deadlines: make(map[int64]bool)}
+	for _, q := range entries {
+		if q.Failure != nil && (q.Failure.Trade != nil || q.Failure.Code.ShowsUnsaved()) {
+			continue
+		}
+		live.tickets[ticketOf(q.Key)] = true
+		if q.Offer == nil {
+			live.plain = true
+		} else {
+			live.deadlines[q.Offer.Deadline.Unix()] = true
+		}
+	}
+	return live
+}
+
+func (l liveTickets) hold(c commitment) bool {
+	if slices.Contains(c.Tickets, anyTicket) {
+		return l.plain || l.deadlines[c.Deadline.Unix()]
+	}
+	return slices.ContainsFunc(c.Tickets, func(ticket string) bool { return l.tickets[ticket] })
 }

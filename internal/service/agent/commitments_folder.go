@@ -6,14 +6,18 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/service/agent/notes"
+	"tidewater.example/sealed/internal/storage/plain"
 )
 
 // open takes a folder with a damaged file for one that is not complete.
 func (s *commitments) open(dir string, log *slog.Logger) (err error) {
 	s.own, s.standing = make(map[deal.ID]commitment), make(map[deal.ID]commitment)
+	s.reserved = make(map[deal.ID]commitment)
 	s.unsaved, s.placing, s.reviewing = make(map[deal.ID]bool), make(map[deal.ID]int), make(chan struct{}, 1)
 	s.records, err = openRecords(dir)
 	if err != nil {
@@ -23,9 +27,12 @@ func (s *commitments) open(dir string, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	s.origin.dir = dir
+	s.origin.dir, s.notesMark.dir = dir, filepath.Join(filepath.Dir(dir), notes.FolderName)
+	if err := plain.MakeDir(s.notesMark.dir); err != nil {
+		return err
+	}
 	isOld := s.origin.hasOldMark()
-	s.complete, s.listDirty = isOld || s.origin.open() && slices.Contains(names, listName), isOld
+	s.complete, s.listDirty = isOld || s.origin.open() && s.notesMark.openShared() && slices.Contains(names, listName), isOld
 	var damaged, oldListed []string
 	for _, name := range names {
 		listed, err := s.load(name)
@@ -41,7 +48,7 @@ func (s *commitments) open(dir string, log *slog.Logger) (err error) {
 	}
 	if !s.complete {
 		s.origin.removeOldMark()
-		if err := s.origin.clear(); err != nil {
+		if err := s.unmark(); err != nil {
 			return err
 		}
 	}
@@ -51,6 +58,24 @@ func (s *commitments) open(dir string, log *slog.Logger) (err error) {
 		s.remove(oldListed)
 	}
 	return nil
+}
+
+// unmark takes away the marks of a folder that an office must list again. The caller holds mu, if others may run.
+func (s *commitments) unmark() error {
+	s.complete = false
+	return errors.Join(s.origin.clear(), s.notesMark.clear())
+}
+
+// checkNotes reports whether the notes' folder has just turned out to be removed or restored. It may then lack a deal that a command has made.
+func (s *commitments) checkNotes() (lost bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.notesMark.mark == "" || s.notesMark.openShared() {
+		return false
+	}
+	s.distrustFolder()
+	_ = s.unmark() // the notes' mark does not fit, so the next run notices too
+	return true
 }
 
 func (s *commitments) remove(names []string) {
@@ -93,11 +118,25 @@ func (s *commitments) store(c commitment) error {
 	return nil
 }
 
+// checkWritable finds a full disk before an offer's pledge uses up its key. It waits for no sync.
+func (s *commitments) checkWritable(id deal.ID) error {
+	path := s.path(fingerprint(id) + ".trial")
+	defer os.Remove(path)                                                             // openRecords removes one that stays
+	if err := os.WriteFile(path, []byte{0}, 0o600); !errors.Is(err, fs.ErrNotExist) { // a write makes a missing folder again
+		return err
+	}
+	return nil
+}
+
 // advance follows each write. If the folder was removed or restored under the agent, save writes all of it again. The caller holds mu.
 func (s *commitments) advance() {
-	if !errors.Is(s.origin.advance(), fs.ErrNotExist) {
-		return
+	if errors.Is(s.origin.advance(), fs.ErrNotExist) {
+		s.distrustFolder()
 	}
+}
+
+// distrustFolder has save write everything again. The caller holds mu.
+func (s *commitments) distrustFolder() {
 	s.listDirty = true
 	for id := range s.own {
 		s.unsaved[id] = true
@@ -129,6 +168,7 @@ func (s *commitments) unmarkAfter(err error) error {
 func (s *commitments) save() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
+	s.findMissing()
 	if err := s.saveList(); err != nil {
 		return err
 	}
@@ -148,7 +188,30 @@ func (s *commitments) save() error {
 	if !s.complete || s.listDirty || len(s.unsaved) > 0 {
 		return nil
 	}
+	if err := s.notesMark.set(); err != nil {
+		return err
+	}
 	return s.origin.set()
+}
+
+// findMissing has save write what a folder that is about to be marked has lost. While it had no mark, nothing else could notice its removal.
+func (s *commitments) findMissing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.complete || s.origin.mark != "" {
+		return
+	}
+	names, _ := s.names() // a folder that cannot be read has nothing
+	has := func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	}
+	s.listDirty = s.listDirty || !has(listName)
+	for id := range s.own {
+		if !has(fingerprint(id)) {
+			s.unsaved[id] = true
+		}
+	}
 }
 
 func (s *commitments) saveList() error {

@@ -2,15 +2,18 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/service/agent/notes"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -64,6 +67,7 @@ func TestOnlyAFolderThatLacksNothingIsComplete(t *testing.T) {
 		"mv agent moved && mv moved agent":                         true,
 		"rm -r agent && cp -a backup agent":                        false,
 		"cp -al agent linked && rm -r agent && mv linked agent":    false,
+		"rm -r agent/notes":                                        false,
 		"rm -r agent/commitments":                                  false,
 		"rm agent/commitments/" + listName:                         false,
 		"echo >> agent/commitments/" + fingerprint(saleOf(1).Deal): false,
@@ -121,10 +125,87 @@ func TestADealThatCannotBeWrittenCountsAllTheSame(t *testing.T) {
 func TestAFolderThatIsRemovedUnderTheAgentIsWrittenAgain(t *testing.T) {
 	agent, s := listedFolder(t)
 	addSale(t, s, 1)
-	must(t, os.RemoveAll(agent))
+	must(t, os.RemoveAll(s.dir))
 	addSale(t, s, 2)
 	if s = openCommitments(t, agent); s.count() != 3 || !s.isComplete() {
 		t.Errorf("%d are stored, and complete is %v", s.count(), s.isComplete())
+	}
+
+	// The notes that went with the whole folder may have told of deals, which only an office can bring back.
+	must(t, os.RemoveAll(agent))
+	if !s.checkNotes() || s.isComplete() || s.checkNotes() {
+		t.Error("the loss of the notes is not noticed once")
+	}
+	addSale(t, s, 3)
+	must(t, os.RemoveAll(agent)) // it has no mark now
+	s.takeList(listOf(100, 101), leastListCap)
+	must(t, s.save())
+	if s = openCommitments(t, agent); s.count() != 4 || !s.isComplete() {
+		t.Errorf("after a list %d are stored, and complete is %v", s.count(), s.isComplete())
+	}
+}
+
+func offerOf(id int) *deal.Offer {
+	return &deal.Offer{Kind: deal.KindDeal, Deal: saleOf(id).Deal, Maker: "buyer", Terms: deal.Terms{Seller: "seller", Buyer: "buyer", AmountWh: 1, Start: noon, End: noon.Add(quarter)}}
+}
+
+func takeNotes(t *testing.T, profile string, s *commitments) {
+	t.Helper()
+	must(t, notes.Take(profile, func(c notes.Commitment) error { return s.include(commitment(c)) }))
+}
+
+func TestACommandTellsAnAgentWhoseFolderIsRemoved(t *testing.T) {
+	agent, s := listedFolder(t)
+	profile := filepath.Dir(agent)
+	must(t, os.RemoveAll(agent), notes.Leave(profile, offerOf(1), "seller"))
+	if !isAbsent(agent) {
+		t.Error("a profile that has no agent gets a note")
+	}
+	must(t, os.WriteFile(filepath.Join(profile, TokenFile), nil, 0o600), notes.Leave(profile, offerOf(1), "seller"))
+	if takeNotes(t, profile, s); !s.has(offerOf(1).Deal) {
+		t.Error("the offer does not count")
+	}
+}
+
+func TestARestoreThatTakesANoteAwayIsNoticed(t *testing.T) {
+	agent, running := listedFolder(t)
+	profile, mark := filepath.Dir(agent), running.notesMark.mark
+	must(t, notes.Leave(profile, offerOf(1), "seller"))
+	if running.checkNotes() || !openCommitments(t, agent).isComplete() {
+		t.Fatal("a note is taken for a restore")
+	}
+	// As rsync --delete does, this removes what the backup lacks, and makes what only the backup has.
+	files, err := filepath.Glob(filepath.Join(notes.Folder(profile), "*"))
+	must(t, err)
+	for _, path := range files {
+		if path != mark { // it is moved, so that no inode's number is used again within one tick of the clock
+			must(t, os.Rename(path, filepath.Join(profile, filepath.Base(path))))
+		}
+	}
+	must(t, os.WriteFile(mark, nil, 0o600))
+	if openCommitments(t, agent).isComplete() || !running.checkNotes() {
+		t.Error("the restored folder is complete")
+	}
+}
+
+func TestAReservationCountsOnlyInMemoryAndUndoesNothingElse(t *testing.T) {
+	agent, s := listedFolder(t)
+	limits := householdLimits
+	limits.MaxWhPerQuarter = 3 // beside the listed deal
+	reserve := func(id int) error {
+		_, err := s.reserve(saleOf(id), limits)
+		return err
+	}
+	must(t, reserve(1), s.include(saleOf(1)), reserve(2))
+	if reserve(3) == nil || openCommitments(t, agent).has(saleOf(2).Deal) {
+		t.Error("a reservation does not count, or is stored")
+	}
+	s.unreserve(saleOf(1).Deal)
+	must(t, s.keep(saleOf(2).Deal, saleOf(4)))
+	for _, s := range []*commitments{s, openCommitments(t, agent)} {
+		if s.count() != 3 || !s.has(saleOf(1).Deal) || !s.has(saleOf(4).Deal) {
+			t.Errorf("%d count, of which these are its own: %v", s.count(), s.own)
+		}
 	}
 }
 
@@ -146,7 +227,8 @@ func TestAListIsOneFileAndReplacesTheLast(t *testing.T) {
 }
 
 func TestAnAcceptanceIsAbandonedOnlyIfNothingCanSaveIt(t *testing.T) {
-	_, s := listedFolder(t)
+	agent, s := listedFolder(t)
+	const queuedByCommand, killedCommand, manyKeys, manyKeysQueued = 10, 11, 12, 13
 	const refused, gone, queued, inDoubt, offered, placing, stands, again, byCommand, refusedCommand = 1, 2, 3, 4, 5, 6, 100, 7, 8, 9
 	for id, key := range map[int]string{refused: "refused", gone: "gone", queued: "gone", inDoubt: "in doubt", placing: "gone", stands: "gone", again: "gone"} {
 		addSale(t, s, id, ticketOf(key))
@@ -154,23 +236,43 @@ func TestAnAcceptanceIsAbandonedOnlyIfNothingCanSaveIt(t *testing.T) {
 	addSale(t, s, queued, ticketOf("queued"))
 	addSale(t, s, offered)
 	addSale(t, s, offered, ticketOf("gone"))
-	refusal := saleOf(refusedCommand, "command-2")
-	refusal.Refused = true
-	must(t, s.include(saleOf(byCommand, "command-1")), s.include(saleOf(refusedCommand, "command-2")), s.include(refusal))
+	profile := filepath.Dir(agent)
+	for id, key := range map[int]string{byCommand: "not queued yet", refusedCommand: "refused", queuedByCommand: "queued", killedCommand: "gone"} {
+		done, err := notes.LeaveAcceptance(profile, offerOf(id), key)
+		must(t, err)
+		if id == byCommand {
+			defer done()
+		} else {
+			done()
+		}
+	}
+	must(t, os.WriteFile(filepath.Join(notes.Folder(profile), fmt.Sprint(offerOf(killedCommand).Deal, ".x.accepting")), nil, 0o600))
+	takeNotes(t, profile, s)
+	for i := range maxTickets + 2 {
+		c := saleOf(manyKeysQueued, ticketOf(fmt.Sprint(i)))
+		c.Deadline = noon
+		must(t, s.include(c), s.include(saleOf(manyKeys, c.Tickets...)))
+	}
 	defer s.beginPlacing(saleOf(placing).Deal)()
 	abandoned := s.findAbandoned(func() ([]client.Queued, error) {
 		return []client.Queued{
-			{Key: "queued"}, {Key: "refused", Failure: &client.Failure{Code: deal.ErrBadOffer}}, {Key: "in doubt", Failure: &client.Failure{Code: errDamaged}},
+			{Key: "queued", Offer: &client.Acceptance{Deadline: noon}},
+			{Key: "refused", Failure: &client.Failure{Code: deal.ErrBadOffer}},
+			{Key: "in doubt", Offer: &client.Acceptance{Deadline: noon}, Failure: &client.Failure{Code: errDamaged}},
 		}, nil
 	})
 	s.beginPlacing(saleOf(again).Deal)()
 	for id := range abandoned {
 		s.releaseAbandoned(id)
 	}
-	for _, id := range []int{refused, gone, queued, inDoubt, offered, placing, stands, again, byCommand, refusedCommand} {
-		if counts := s.has(saleOf(id).Deal); counts == (id == refused || id == gone || id == refusedCommand) {
+	for _, id := range []int{refused, gone, queued, inDoubt, offered, placing, stands, again, byCommand, refusedCommand, queuedByCommand, killedCommand, manyKeys, manyKeysQueued} {
+		if counts := s.has(saleOf(id).Deal); counts == slices.Contains([]int{refused, gone, refusedCommand, killedCommand, manyKeys}, id) {
 			t.Errorf("that acceptance %d counts is %v", id, counts)
 		}
+	}
+	trades := liveTicketsOf([]client.Queued{{Key: "trade"}})
+	if !trades.hold(saleOf(1, ticketOf("trade"))) || !trades.hold(saleOf(1, anyTicket)) || trades.hold(saleOf(1, ticketOf("gone"))) {
+		t.Error("a plain trade holds the wrong acceptances")
 	}
 }
 

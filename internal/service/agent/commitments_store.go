@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +28,11 @@ type commitments struct {
 
 	mu        sync.Mutex
 	own       map[deal.ID]commitment // what this profile has signed or accepted, and the deals that a watch has proven
+	reserved  map[deal.ID]commitment // the offers that wait for their pledges; nobody has them, so they are never stored
 	standing  map[deal.ID]commitment // the deals of the office's last list, and those that its watch has given since
 	complete  bool                   // an office has listed the deals for this very folder
 	origin    origin
+	notesMark origin           // that of the notes' folder, which a command renames with each note
 	unsaved   map[deal.ID]bool // those of own that the folder lacks
 	listDirty bool             // the folder lacks the last list
 	placing   map[deal.ID]int  // the requests that may be about to queue an acceptance
@@ -50,6 +51,12 @@ func (s *commitments) counted(yield func(commitment) bool) {
 	}
 	for id, c := range s.standing {
 		if _, isOwn := s.own[id]; !isOwn && !yield(c) {
+			return
+		}
+	}
+	for id, c := range s.reserved {
+		_, isOwn := s.own[id]
+		if _, stands := s.standing[id]; !isOwn && !stands && !yield(c) {
 			return
 		}
 	}
@@ -118,7 +125,52 @@ func (s *commitments) merge(held, c commitment) error {
 	return nil
 }
 
-// add durably records a commitment, unless that would pass a limit. It then also returns those that stand in the way.
+// reserve counts an offer until unreserve or keep, unless that would pass a limit. It then also returns those that stand in the way.
+func (s *commitments) reserve(c commitment, limits Limits) (rivals []commitment, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, has := s.own[c.Deal]; !has {
+		rivals, err = limits.checkBeside(c, s.counted)
+	}
+	if err == nil {
+		s.reserved[c.Deal] = c
+	}
+	return rivals, err
+}
+
+func (s *commitments) unreserve(id deal.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.reserved, id)
+}
+
+// keep durably records an offer in place of its reservation, which may be for another expiry and so have another ID.
+func (s *commitments) keep(reservation deal.ID, c commitment) (err error) {
+	defer s.saveAfter(&err)
+	defer s.writing.lock(c.Deal.String())()
+	if held, has := s.find(c.Deal); has {
+		return s.merge(held, c)
+	}
+	s.mu.Lock()
+	s.own[c.Deal] = c
+	delete(s.reserved, reservation)
+	s.mu.Unlock()
+	return s.storeNew(c)
+}
+
+// alike returns the deals that count with a commitment's amount and delivery.
+func (s *commitments) alike(c commitment) (deals []deal.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for other := range s.counted {
+		if other.Sells == c.Sells && other.Wh == c.Wh && other.Start.Equal(c.Start) && other.End.Equal(c.End) {
+			deals = append(deals, other.Deal)
+		}
+	}
+	return deals
+}
+
+// add is reserve for an acceptance, which it records durably at once.
 func (s *commitments) add(c commitment, limits Limits) (rivals []commitment, err error) {
 	defer s.saveAfter(&err)
 	defer s.writing.lock(c.Deal.String())()
@@ -134,11 +186,16 @@ func (s *commitments) add(c commitment, limits Limits) (rivals []commitment, err
 	if err != nil {
 		return rivals, err
 	}
-	if err := s.store(c); err != nil {
+	return nil, s.storeNew(c)
+}
+
+// storeNew stores what the caller has just put into own, and takes it out again if that fails. The caller holds the deal's lock.
+func (s *commitments) storeNew(c commitment) error {
+	err := s.store(c)
+	if err != nil {
 		s.forgetOwn(c.Deal)
-		return nil, err
 	}
-	return nil, nil
+	return err
 }
 
 // saveAfter catches the folder up once a write has shown that the disk has room.
@@ -151,11 +208,11 @@ func (s *commitments) saveAfter(err *error) {
 // include counts a commitment that was made elsewhere, whatever the limit, and even if it cannot be written.
 func (s *commitments) include(c commitment) error {
 	defer s.writing.lock(c.Deal.String())()
+	s.mu.Lock()
+	delete(s.abandoned, c.Deal)
+	s.mu.Unlock()
 	if held, has := s.find(c.Deal); has {
 		return errors.Join(s.merge(held, c), s.saveOne(c.Deal))
-	}
-	if c.Refused {
-		return nil
 	}
 	s.mu.Lock()
 	s.own[c.Deal], s.unsaved[c.Deal] = c, true
@@ -226,19 +283,18 @@ func (s *commitments) findAbandoned(listOutbox func() ([]client.Queued, error)) 
 	if none {
 		return nil
 	}
+	accepting, err := notes.Accepting(s.notesMark.dir) // first, since a command queues its acceptance before it ends
+	if err != nil {
+		return nil
+	}
 	entries, err := listOutbox()
 	if err != nil {
 		return nil
 	}
-	live := make(map[string]bool)
-	for _, q := range entries {
-		live[ticketOf(q.Key)] = q.Failure == nil || q.Failure.Trade == nil && !q.Failure.Code.ShowsUnsaved()
-	}
+	live := liveTicketsOf(entries)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.abandoned, func(id deal.ID, _ bool) bool {
-		return slices.ContainsFunc(s.own[id].Tickets, func(ticket string) bool { return live[ticket] || strings.HasPrefix(ticket, notes.CommandTicket) })
-	})
+	maps.DeleteFunc(s.abandoned, func(id deal.ID, _ bool) bool { return accepting[id] || live.hold(s.own[id]) })
 	return maps.Clone(s.abandoned)
 }
 
@@ -256,17 +312,12 @@ func (s *commitments) releaseAbandoned(id deal.ID) {
 
 // release drops a commitment that can never be owed.
 func (s *commitments) release(id deal.ID) {
-	s.retract(id)
+	defer s.writing.lock(id.String())()
+	s.forgetOwn(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.standing, id) // the stored list keeps it, so it is released again after a restart
 	s.released.Add(1)
-}
-
-// retract drops an offer that nobody was given. A deal that an office has told of goes on counting.
-func (s *commitments) retract(id deal.ID) {
-	defer s.writing.lock(id.String())()
-	s.forgetOwn(id)
 }
 
 // forgetOwn's caller holds the deal's lock.

@@ -100,22 +100,30 @@ func (a *Agent) propose(ctx context.Context, key string, terms deal.Terms) (*dea
 	if err != nil {
 		return nil, err
 	}
-	counted := a.commitments.has(offer.Deal)
-	if err := a.commitOffer(ctx, offer); err != nil {
+	// Nobody has the offer before this returns it, so until then it is only reserved, and neither a failure nor a crash leaves anything to undo.
+	reservation := offer.Deal
+	defer func() { a.commitments.unreserve(reservation) }()
+	refusal := a.reserveOffer(ctx, offer)
+	mayBeRepeat := refusal != nil && isTrial && a.countsWithOtherExpiry(offer) // a trial is no rival to its own key's offer
+	if refusal != nil && !mayBeRepeat {
+		return nil, refusal
+	}
+	if err := a.commitments.checkWritable(reservation); err != nil {
 		return nil, err
 	}
 	pledged, err := a.pledge(ctx, key, terms)
-	if !counted && (err != nil || isTrial) {
-		a.commitments.retract(offer.Deal)
-	}
 	made := earliestUnder(key)
 	if err == nil && isTrial {
 		made = pledged // the deal's ID follows from this time, so nobody has signed the deal before
 		terms.Expires = made.Add(deal.DefaultValidity)
 		offer, err = deal.ProposeOnce(ctx, a.member, key, terms)
 	}
-	if err == nil && isTrial {
-		err = a.commitOffer(ctx, offer)
+	if err == nil && mayBeRepeat {
+		reservation = offer.Deal
+		err = a.reserveOffer(ctx, offer)
+	}
+	if err == nil {
+		err = a.commitments.keep(reservation, a.commitmentOfOffer(offer))
 	}
 	if err != nil {
 		return nil, err
@@ -136,24 +144,34 @@ func earliestUnder(key string) time.Time {
 
 // pledge ties a bare key to some terms on the ledger. It returns the time of the pledge, which is the same for every copy of the profile.
 func (a *Agent) pledge(ctx context.Context, key string, terms deal.Terms) (saved time.Time, _ error) {
+	ctx, cancel := waitAside(ctx)
+	defer cancel()
+	began := time.Now()
+	saved, err := a.savePledge(ctx, key, terms)
+	a.pledges.note(err, ctx.Err() != nil && time.Since(began) < callTimeout/2)
+	switch {
+	case errors.Is(err, client.ErrReplayed):
+		return saved, errKeyTaken(key)
+	case err != nil:
+		return saved, fmt.Errorf("%w; the ledger must tie the key to these terms before the offer is given out", err)
+	}
+	return saved, nil
+}
+
+func (a *Agent) savePledge(ctx context.Context, key string, terms deal.Terms) (saved time.Time, _ error) {
 	under := reservedKeys + "offer/" + key
 	if _, dated, _ := client.KeyTime(key); dated { // the pledge's key is dated too, which costs the ledger less
 		date, rest, _ := strings.Cut(key, "/")
 		under = date + "/" + reservedKeys + "offer/" + rest
 	}
 	content := mustMarshal([]any{terms.Seller, terms.Buyer, terms.Price, terms.AmountWh, terms.Start.Unix(), terms.End.Unix(), terms.Expires.Unix(), terms.Note})
-	ctx, cancel := waitAside(ctx)
-	defer cancel()
 	var receipt *client.Receipt
 	err := a.upgrader.around(ctx, func() (err error) {
 		receipt, err = a.member.Pledge(ctx, under, content)
 		return err
 	})
-	switch {
-	case errors.Is(err, client.ErrReplayed):
-		return saved, errKeyTaken(key)
-	case err != nil:
-		return saved, fmt.Errorf("%w; the ledger must tie the key to these terms before the offer is given out", err)
+	if err != nil {
+		return saved, err
 	}
 	return receipt.Time, nil
 }

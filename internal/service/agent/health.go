@@ -53,6 +53,7 @@ type Health struct {
 func (a *Agent) health(ctx context.Context, in *healthInput) (*reply[Health], error) {
 	if in.Probe {
 		a.renewFailedCensus(ctx)
+		a.renewFailedPledge(ctx)
 	}
 	h, err := a.surveyOutbox(ctx)
 	err = cmp.Or(err, a.knownFault(h))
@@ -86,10 +87,14 @@ func (a *Agent) knownFault(h Health) error {
 	if err := a.checkRoom(h); err != nil {
 		return err
 	}
+	a.checkNotes()
 	switch err := a.unlessAwaitingDecree(a.Roster(), a.censusFault()); {
 	case errors.Is(err, client.ErrUnknownMember): // as an order would be told, since no request is at fault
 		return client.ErrBadConfig.Errorf("this member's key is refused: %v", err)
 	case err != nil:
+		return err
+	}
+	if err := a.pledges.fault(); err != nil {
 		return err
 	}
 	if h.Queued > 0 && a.queue.stalled() {

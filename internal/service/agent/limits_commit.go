@@ -9,33 +9,51 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/office"
 )
 
-// commitOffer holds an offer that the member signs against the profile's limits, and counts it from then on.
-func (a *Agent) commitOffer(ctx context.Context, o *deal.Offer) error {
+// An admission counts a commitment if it fits the limits, or else returns those that stand in its way.
+type admission func(commitment, Limits) (rivals []commitment, _ error)
+
+func (a *Agent) commitmentOfOffer(o *deal.Offer) commitment {
 	c := commitment(notes.CommitmentOf(o.Deal, &o.Terms, o.Maker))
-	c.Offered = true
-	return a.commit(ctx, o, c)
+	c.Offered, c.Ledger = true, a.member.Ledger().ID()
+	return c
 }
 
-// commitAcceptance is commitOffer for an offer that the member accepts under a key. Call done once the acceptance is queued or refused.
+// reserveOffer holds an offer that the member signs against the profile's limits, and counts it until it is unreserved or kept.
+func (a *Agent) reserveOffer(ctx context.Context, o *deal.Offer) error {
+	return a.commit(ctx, o, a.commitmentOfOffer(o), a.commitments.reserve)
+}
+
+// countsWithOtherExpiry reports whether a deal counts that differs from an offer only in its expiry. It has the same nonce, and so the same key.
+func (a *Agent) countsWithOtherExpiry(o *deal.Offer) bool {
+	return slices.ContainsFunc(a.commitments.alike(a.commitmentOfOffer(o)), func(id deal.ID) bool {
+		terms := o.Terms
+		terms.Expires = id.Expires()
+		_, err := (&deal.Details{ID: id, Terms: &terms}).TermsOn(a.member.Ledger())
+		return err == nil
+	})
+}
+
+// commitAcceptance holds an offer that the member accepts under a key against the limits, and counts it from then on.
+// Call done once the acceptance is queued or refused.
 func (a *Agent) commitAcceptance(ctx context.Context, o *deal.Offer, key string) (done func(), _ error) {
 	c := commitment(notes.CommitmentOf(o.Deal, &o.Terms, o.Taker()))
-	c.Tickets = []string{ticketOf(bareOf(key))}
+	c.Tickets, c.Ledger = []string{ticketOf(bareOf(key))}, a.member.Ledger().ID()
 	done = a.commitments.beginPlacing(o.Deal)
-	return done, a.commit(ctx, o, c)
+	return done, a.commit(ctx, o, c, a.commitments.add)
 }
 
 // commit lets a deal pass that counts already, so that a repeat is never refused for the time that has gone by, or for a limit that
 // was lowered. But an acceptance vouches for no offer of its deal, since it can be made up, and is held to no limit on its life.
-func (a *Agent) commit(ctx context.Context, o *deal.Offer, c commitment) error {
+func (a *Agent) commit(ctx context.Context, o *deal.Offer, c commitment, admit admission) error {
 	if o.Kind != deal.KindDeal {
 		return a.checkCancellation(o, c.Offered)
 	}
-	c.Ledger = a.member.Ledger().ID()
 	if counted, err := a.commitments.repeat(c); counted {
 		return err
 	}
@@ -51,16 +69,24 @@ func (a *Agent) commit(ctx context.Context, o *deal.Offer, c commitment) error {
 			return err
 		}
 	}
-	rivals, refusal := a.commitments.add(c, limits)
+	rivals, refusal := admit(c, limits)
 	if rivals == nil {
 		return refusal
 	}
-	return a.makeRoom(ctx, c, limits, refusal)
+	return a.makeRoom(ctx, c, limits, admit, refusal)
 }
 
 // takeNotes counts the offers that the command has signed or accepted with this profile.
 func (a *Agent) takeNotes() error {
+	a.checkNotes()
 	return notes.Take(a.options.Profile, func(c notes.Commitment) error { return a.commitments.include(commitment(c)) })
+}
+
+// checkNotes asks for a census if some of the command's notes may be lost.
+func (a *Agent) checkNotes() {
+	if a.commitments.checkNotes() {
+		a.census.want()
+	}
 }
 
 func (a *Agent) checkLimits(terms *deal.Terms, signsOffer bool) (Limits, error) {
@@ -90,14 +116,14 @@ const fatesAtOnce = 10 * officeapi.MaxAcceptances
 
 // makeRoom drops the commitments in a new one's way that can never be owed, until it can add that one.
 // It runs only when a limit is reached, so a member within its limits makes no call for them.
-func (a *Agent) makeRoom(ctx context.Context, c commitment, limits Limits, refusal error) error {
+func (a *Agent) makeRoom(ctx context.Context, c commitment, limits Limits, admit admission, refusal error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout*2/3)
 	defer cancel()
 	before := a.commitments.released.Load()
 	var unknown error
 	select {
 	case a.commitments.reviewing <- struct{}{}:
-		refusal, unknown = a.review(ctx, c, limits)
+		refusal, unknown = a.review(ctx, c, limits, admit)
 		<-a.commitments.reviewing
 	case <-ctx.Done():
 		unknown = errors.New("the office has yet to answer earlier requests")
@@ -114,8 +140,8 @@ func (a *Agent) makeRoom(ctx context.Context, c commitment, limits Limits, refus
 }
 
 // review is makeRoom's work. It returns the last result of adding the commitment, and why some in its way could not be asked about.
-func (a *Agent) review(ctx context.Context, c commitment, limits Limits) (refusal, unknown error) {
-	rivals, refusal := a.commitments.add(c, limits)
+func (a *Agent) review(ctx context.Context, c commitment, limits Limits, admit admission) (refusal, unknown error) {
+	rivals, refusal := admit(c, limits)
 	if rivals == nil {
 		return refusal, nil
 	}
@@ -132,7 +158,7 @@ func (a *Agent) review(ctx context.Context, c commitment, limits Limits) (refusa
 			if err := a.releaseUnowed(ctx, o, questions); err != nil {
 				return err
 			}
-			rivals, refusal = a.commitments.add(c, limits)
+			rivals, refusal = admit(c, limits)
 		}
 	})
 	return refusal, unknown
@@ -187,11 +213,20 @@ func (a *Agent) releaseUnowed(ctx context.Context, o *office.Client, questions [
 	return err
 }
 
+// keepTakingNotes brings the command's notes into memory soon, where no restore or removal of the folder can reach them.
+func (a *Agent) keepTakingNotes(ctx context.Context) {
+	for ctx.Err() == nil {
+		_ = a.takeNotes() // the next deal reports any failure
+		retry.Sleep(ctx, resumeEvery)
+	}
+}
+
 // keepReleasing drops old commitments each hour, until the context ends.
 func (a *Agent) keepReleasing(ctx context.Context) {
 	for {
-		_ = a.takeNotes()        // so that they do not pile up; the next deal reports any failure
-		_ = a.commitments.save() // health reports any failure
+		_ = a.takeNotes()                                       // so that old ones are dropped too; the next deal reports any failure
+		_, _ = notes.Accepting(notes.Folder(a.options.Profile)) // which removes what killed commands have left
+		_ = a.commitments.save()                                // health reports any failure
 		a.releaseOld(ctx)
 		select {
 		case <-time.After(time.Hour):

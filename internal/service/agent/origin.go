@@ -8,10 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/plain"
 )
-
-const markPrefix = "complete-"
 
 // An origin tells a folder of commitments that lacks none from one that is new, copied or restored.
 //
@@ -37,10 +36,20 @@ func (o *origin) open() bool {
 	return true
 }
 
+// openShared is open for a mark that a command may rename during the look at it. To miss the mark every time would only cost a census.
+func (o *origin) openShared() bool {
+	for range 10 {
+		if o.open() {
+			return true
+		}
+	}
+	return false
+}
+
 func (o *origin) marks() (paths []string) {
 	files, _ := os.ReadDir(o.dir) // a folder that cannot be read has no mark
 	for _, f := range files {
-		if strings.HasPrefix(f.Name(), markPrefix) {
+		if strings.HasPrefix(f.Name(), notes.MarkPrefix) {
 			paths = append(paths, filepath.Join(o.dir, f.Name()))
 		}
 	}
@@ -51,7 +60,7 @@ func (o *origin) marks() (paths []string) {
 func (o *origin) stemOf(path string) (string, error) {
 	folder, folderErr := identityOf(o.dir)
 	file, fileErr := identityOf(path)
-	return filepath.Join(o.dir, markPrefix+fingerprint([]string{folder, file})+"-"), errors.Join(folderErr, fileErr)
+	return filepath.Join(o.dir, notes.MarkPrefix+fingerprint([]string{folder, file})+"-"), errors.Join(folderErr, fileErr)
 }
 
 // set marks the folder, unless it has its mark.
@@ -62,7 +71,10 @@ func (o *origin) set() error {
 	if err := o.clear(); err != nil {
 		return err
 	}
-	blank := filepath.Join(o.dir, markPrefix)
+	if err := plain.MakeDir(o.dir); err != nil {
+		return err
+	}
+	blank := filepath.Join(o.dir, notes.MarkPrefix)
 	if err := os.WriteFile(blank, nil, 0o600); err != nil {
 		return err
 	}

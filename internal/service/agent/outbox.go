@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/internal/service/agent/notes"
 )
 
 const (
@@ -49,7 +50,7 @@ func (a *Agent) routeOutbox(api router) {
 	}, a.withdraw)
 }
 
-func ticketOf(key string) string { return fingerprint(key) }
+func ticketOf(key string) string { return notes.TicketOf(key) }
 
 func (a *Agent) describe(q client.Queued) OutboxEntry {
 	e := OutboxEntry{Ticket: ticketOf(q.Key), Key: q.Key, Kind: kindTrade, To: q.To, QueuedAt: q.QueuedAt, State: stateQueued}
