@@ -28,7 +28,7 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 		w.Expect(c.Until)
 	}
 	out, outages := bufio.NewWriter(os.Stdout), outageReporter{every: c.Timeout}
-	warned := make(lossWarnings)
+	warned, held := make(lossWarnings), new(heldCursor)
 	for news, err := range w.Follow(ctx) {
 		switch {
 		case interrupted(ctx, err) && !c.Until.IsZero():
@@ -45,6 +45,7 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 			warnOfGap(news.Gap, news.Cursor.Position)
 		}
 		items, reached := c.inPeriod(news)
+		reached = held.limit(reached, news.Cursor)
 		lacked := office.Query{After: start, Since: c.Since}.Lacks(news.Losses)
 		if c.Until.IsZero() {
 			warned.of(lacked)
@@ -72,6 +73,20 @@ func (c *inboxCommand) follow(ctx context.Context, member *client.Member, o *off
 		}
 	}
 	return nil
+}
+
+// A heldCursor lies before the first trade that came after --until. That trade was not printed, so no later news may move the cursor past it.
+type heldCursor struct{ before *office.Cursor }
+
+// limit takes the cursor that the period's items of a news reach, and that of the whole news.
+func (h *heldCursor) limit(reached, whole office.Cursor) office.Cursor {
+	if h.before != nil && h.before.Position <= reached.Position {
+		return *h.before
+	}
+	if reached.Position < whole.Position {
+		h.before = &reached
+	}
+	return reached
 }
 
 // An output is where the trades before a cursor were printed.

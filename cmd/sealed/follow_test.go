@@ -72,3 +72,15 @@ func TestARunFromAStoredCursorFindsTheLossesOfTheRunBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLaterNewsMovesACursorPastATradeAfterThePeriod(t *testing.T) {
+	c, held := inboxCommand{timeFlags: timeFlags{Until: time.Unix(20, 0)}}, new(heldCursor)
+	for position := uint64(1); position <= 4; position++ {
+		item := &office.Item{Record: deal.Record{Position: position, Time: time.Unix(int64(10*position), 0)}}
+		news := &office.News{Items: []*office.Item{item}, Cursor: office.Cursor{Position: position}}
+		_, reached := c.inPeriod(news)
+		if got := held.limit(reached, news.Cursor).Position; got != 1 {
+			t.Errorf("after trade %d the cursor is at %d, though only the first was printed", position, got)
+		}
+	}
+}

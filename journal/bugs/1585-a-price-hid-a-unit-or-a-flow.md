@@ -13,4 +13,6 @@ The direction `import (export excluded)` was taken as fed in too.
 
 **Cost.** A price for each kWh in a currency that the reader does not know, and with no word for a price, is refused as an energy.
 
+A third tester found that any digit before the slash made a price, as in `Received T1/kWh`. Only an amount with a fraction or a currency does now (`TestOnlyMoneyMakesAUnitAPrice`).
+
 **Test.** `TestAPriceHidesNoUnitAndNoFlow` and `TestAColumnThatChangesAReadingsMeaningIsRefused`.

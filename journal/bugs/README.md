@@ -624,6 +624,12 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1687](1687-a-false-office-could-make-the-agent-write-files-without-bound.md) | A false office could make the agent write files without bound | fixed |
 | [1688](1688-health-disagreed-with-what-the-agent-refused.md) | Health disagreed with what the agent refused | fixed |
 | [1689](1689-once-its-folder-of-keys-was-removed-a-running-agent-signed-no-offer.md) | Once its folder of keys was removed, a running agent signed no offer | fixed |
+| [1690](1690-a-failed-repeat-forgot-the-commands-offer.md) | A failed repeat made the agent forget the command's offer | fixed |
+| [1691](1691-a-removed-folder-hid-the-commands-offers.md) | Once its folder was removed, a running agent missed the command's offers | fixed |
+| [1692](1692-a-restore-took-a-note-away-unnoticed.md) | A restore took a note of the command's away unnoticed | fixed |
+| [1693](1693-an-offer-was-its-own-rival.md) | An offer under a key with no time was its own rival | fixed |
+| [1694](1694-refused-acceptances-still-counted.md) | Refused acceptances still used up the limit | fixed |
+| [1695](1695-healthy-while-every-offer-failed.md) | The agent was healthy while every offer failed | fixed |
 | [1730](1730-a-planned-change-of-key-gave-final-errors.md) | A planned change of key gave final errors and worthless offers | fixed |
 | [1732](1732-a-watch-stayed-with-an-office-that-had-moved.md) | A watch stayed with an office that had moved | fixed |
 | [1733](1733-a-running-agent-ignored-first-card.md) | A running agent ignored first_card | fixed |
@@ -721,7 +727,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1580](1580-a-sham-passed-if-one-quarter-dipped.md) | A sham deal passed if one quarter dipped | fixed |
 | [1581](1581-a-daily-share-of-0.4.0-went-stale-unseen.md) | A daily share of 0.4.0 went stale unseen | fixed |
 | [1582](1582-a-run-that-lowers-nothing-leaves-no-trace.md) | A run that lowers nothing leaves no trace | open |
-| [1583](1583-a-held-adjustment-outlives-a-corrected-run.md) | A held adjustment outlives a corrected run | open |
+| [1583](1583-a-held-adjustment-outlives-a-corrected-run.md) | A held adjustment outlives a corrected run | fixed |
 | [1584](1584-a-column-changed-a-readings-meaning-unseen.md) | A column changed a reading's meaning unseen | fixed |
 | [1585](1585-a-price-hid-a-unit-or-a-flow.md) | A price hid a unit or a flow | fixed |
 | [1600](1600-a-retired-key-was-told-of-later-deals.md) | A retired key was told the price, amount and counterparty of later deals | fixed |
@@ -745,6 +751,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1618](1618-a-stopped-offices-copy-lacked-the-month.md) | A copy of a stopped office's file lacked the month, in silence | fixed |
 | [1619](1619-a-database-that-went-back-billed-a-void-deal.md) | A database that went back at the same position billed a void deal | fixed |
 | [1620](1620-adjust-took-no-file-of-positions.md) | `deal adjust --without` took no file, and took `all` | fixed |
+| [1621](1621-a-stop-during-the-opening-left-a-short-file.md) | A stop during the office's opening succeeded, and left a short file | fixed |
+| [1622](1622-a-log-of-another-programs-changes-ruined-a-backup.md) | A log of another program's changes was replayed over a backup | fixed |
 | [1660](1660-a-power-cut-left-the-cursor-past-a-lost-deal.md) | A loss of power left a cursor past a deal that its output had lost | fixed |
 | [1661](1661-a-flipped-bit-in-a-cursor-skipped-deals.md) | One flipped bit in a cursor skipped deals in silence | fixed |
 | [1662](1662-a-listing-took-a-cursor-past-the-end.md) | A listing took a cursor past the ledger's end | fixed |
@@ -759,6 +767,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1706](1706-a-repeated-offer-did-not-hold-a-pages-time.md) | A repeated offer did not hold a page's time | fixed |
 | [1707](1707-a-rerun-called-a-period-with-losses-whole.md) | A rerun called a period with losses whole | fixed |
 | [1708](1708-a-recovered-adjustment-was-untold-at-another-office.md) | A recovered adjustment was untold at another office | fixed |
+| [1709](1709-a-cursor-passed-trades-after-until.md) | Beside a write-off, a cursor passed trades that came after `--until` | fixed |
 
 ## The authority, set-up and commands
 

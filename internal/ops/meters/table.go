@@ -124,11 +124,11 @@ func letters(cell string) string {
 var oppositeFlow = regexp.MustCompile(`^(energy|kwh|wh)?(received|returned|export(ed)?|fedin|feedin|inject(ed|ion)|einspeisung)(energy|(to|by)(the)?grid)?$|(received|returned|export|feedin|inject|einspeisung).*wh|wh.*(received|returned)`)
 
 // perUnit is the unit of a price. A slash alone does not make one, since Received/kWh is how physics heads a column of energy.
-const perUnit = `(?:(?:[\d\p{Sc}]|(?:\b|_)(?:euros?|eur|usd|gbp|chf|[acn][auz]d|[dns][eko]k|pln|czk|ct|cents?|c|p|rp|kr|prices?|costs?|tariff?|rate)|preis) ?/|(?:\b|_)p(?:er|ro))[ _-]?[km]?wh`
+const perUnit = `(?:(?:\d[.,]\d+|\p{Sc} ?\d*|(?:\b|_)(?:euros?|eur|usd|gbp|chf|[acn][auz]d|[dns][eko]k|pln|czk|ct|cents?|pence|c|p|rp|kr|prices?|costs?|tariff?|rate)|preis) ?/|(?:\b|_)p(?:er|ro))[ _-]?[km]?wh`
 
 var (
 	// priceName matches a column of money, which may well name a flow and a unit.
-	priceName = regexp.MustCompile(`(?i)price|preis|cost|` + perUnit)
+	priceName = regexp.MustCompile(`(?i)price|preis|cost|(?:\b|_)(?:eur|usd|gbp|chf)[ _-][km]?wh|` + perUnit)
 	// priceUnit matches the part of a title in which a unit is that of a price.
 	priceUnit = regexp.MustCompile(`(?i)` + perUnit + `|^[km]?wh[ -](?:price|preis)|(?:price|preis)s? ?\([km]?wh\)`)
 )
