@@ -14,4 +14,6 @@ A start or an end under another name is compared as an instant, and no longer as
 
 **Cost.** A sound file needs `--confirm columns` if its factor has been applied, its direction is a code such as `E`, or it labels differences with their register, 2.8.0. A name in a language that the rules lack is still passed over, and so is a status that is only a letter or a number.
 
+A later tester wrote 69 sound files, many of them to provoke these rules, and 28 were refused where 0.4.0 took all. `NULL`, `OK` and `0.0` in a column of remarks or errors now pass. The others, such as `start_date` with a time of midnight, still need `--confirm columns`, which the error names.
+
 **Test.** `TestAColumnThatChangesAReadingsMeaningIsRefused` and `TestATitleThatChangesTheReadingsMeaningIsRefused`.

@@ -58,11 +58,13 @@ func (t *table) ruleOfMeaning(name string) (_ rule, applies bool) {
 	case statusName.MatchString(name):
 		return of(func(cell string) bool { return !badStatus.MatchString(noFault.ReplaceAllString(words(cell), "")) }, cureStatus)
 	case remarkName.MatchString(name):
-		return of(func(cell string) bool { return !badRemark.MatchString(words(cell)) }, cureStatus)
+		return of(func(cell string) bool { return noError.MatchString(cell) || !badRemark.MatchString(words(cell)) }, cureStatus)
 	case validName.MatchString(name):
 		return of(func(cell string) bool { return !no.MatchString(cell) && !badStatus.MatchString(words(cell)) }, cureStatus)
 	case invalidName.MatchString(name):
-		return of(func(cell string) bool { return no.MatchString(cell) || letters(cell) == "" }, cureStatus)
+		return of(func(cell string) bool {
+			return no.MatchString(cell) || noError.MatchString(cell) || letters(cell) == ""
+		}, cureStatus)
 	}
 	return rule{}, false
 }
@@ -134,6 +136,9 @@ var (
 	badRemark = regexp.MustCompile(`^((meter|reading|data|value) )?(` + badWords + `)( (reading|data|value))?$`)
 	noFault   = regexp.MustCompile(`\b(no|not|without|kein) (errors?|faulty?|missing|fehler)\b`)
 	no        = regexp.MustCompile(`(?i)^(0|n|no|f|false|none|nein|falsch)$`)
+
+	// noError has what a database or a program writes where there is nothing to report.
+	noError = regexp.MustCompile(`(?i)^(null|\\N|ok|0[.,]0+)$`)
 
 	wordBreak = regexp.MustCompile(`[^\pL]+`)
 	camelHump = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
