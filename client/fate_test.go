@@ -57,16 +57,22 @@ func (g *grid) realOffice() client.Office {
 	return client.Office(contact)
 }
 
-// acceptShortOffer returns an offer that was accepted under a dated key, and has expired since.
-func (g *grid) acceptShortOffer(o *client.Outbox) (offer *deal.Offer, first *client.Receipt) {
-	repeatUntil(g.t, "an offer was accepted in time", func() bool {
-		var err error
-		offer = g.offerToAnn(time.Now().Add(2 * time.Second))
-		first, _, err = deal.AcceptUnder(within(g.t, ample), o, offer, client.NewKey())
-		return err == nil
-	})
-	g.expireNow(offer)
-	return offer, first
+// acceptShortOffer returns an offer that was accepted under a dated key, and has expired since. On a busy machine the acceptance may
+// be late, and then waits for a block past the deadline, which this ledger seals only when it is told to. The next offer lasts longer.
+func (g *grid) acceptShortOffer(o *client.Outbox) (*deal.Offer, *client.Receipt) {
+	for life := 2 * time.Second; life < ample; life *= 2 {
+		offer, key := g.offerToAnn(time.Now().Add(life)), client.NewKey()
+		first, _, err := deal.AcceptUnder(within(g.t, time.Until(offer.Deadline())), o, offer, key)
+		g.expireNow(offer)
+		if err != nil {
+			first, _, err = deal.AcceptUnder(within(g.t, ample), o, offer, key) // the first attempt may have been saved
+		}
+		if err == nil {
+			return offer, first
+		}
+	}
+	g.t.Fatal("no offer was accepted in time")
+	return nil, nil
 }
 
 // definitely repeats an acceptance while no office has answered, as one on a busy machine may not in time.
