@@ -23,7 +23,8 @@ import (
 
 type frames = []officeapi.Message
 
-// scriptedOffice answers each watch with some frames. It then falls silent.
+// scriptedOffice answers each watch with some frames. It then answers only pings, with the position that it
+// has reached, since a member that was slow to read the frames pings before it is current. With no frames it is silent.
 func (g *grid) scriptedOffice(priority int, script func(*officeapi.Watch) frames) office.Contact {
 	return g.pacedOffice(priority, script, nil)
 }
@@ -41,14 +42,29 @@ func (g *grid) pacedOffice(priority int, script func(*officeapi.Watch) frames, l
 		if err != nil {
 			return
 		}
-		for next := script(request.(*officeapi.Watch)); ; {
+		pings := make(chan struct{}, 1)
+		watch := request.(*officeapi.Watch)
+		next := script(watch)
+		if len(next) > 0 {
+			go notePings(conn, pings)
+		}
+		answer := officeapi.Pong{Position: watch.After, TimeMs: 1}
+		for {
 			var out []byte
 			for _, frame := range next {
 				out = officeapi.AppendFrame(out, frame)
+				switch frame := frame.(type) {
+				case *officeapi.Record:
+					answer.Position = max(answer.Position, frame.Position)
+				case *officeapi.Pong:
+					answer.Position, answer.StaleMs = frame.Position, frame.StaleMs
+				}
 			}
 			conn.Write(out)
 			select {
 			case next = <-later:
+			case <-pings:
+				next = frames{&answer}
 			case <-g.t.Context().Done():
 				return
 			}
@@ -60,6 +76,16 @@ func (g *grid) pacedOffice(priority int, script func(*officeapi.Watch) frames, l
 		}
 	}()
 	return office.Contact{Address: listener.Addr().String(), Priority: priority}
+}
+
+// notePings keeps a mark in a channel for the pings that a member sends, until the connection ends.
+func notePings(conn net.Conn, pings chan<- struct{}) {
+	for _, err := officeapi.ReadFromMember(conn); err == nil; _, err = officeapi.ReadFromMember(conn) {
+		select {
+		case pings <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // records returns, by position less one, the frames with which an honest office would begin a stream at each trade.
