@@ -62,3 +62,4 @@ Each developer had run only the tests that seemed to bear on its change. The fir
 - `TestACrowdedOutMemberSendsOneTradeForAll` failed once, in code that had not changed. One of its trades gives up on purpose. If it does so in the middle of an attempt, the window keeps that place for a new call for one `Patience`, which the test had set to its whole deadline. A tester forced that timing in a copy, and got the same failure. The trade that gives up now has a test of its own, and both keep their assertions.
 - In a later run, a new helper of the tests of offers failed once. It gave an acceptance up to 2 s, and a late one waited a whole minute for a block that the tests' ledger seals only when told to. It now seals that block, and tries again with a longer offer.
 - The second whole run failed in a test of TypeScript's watch. On a starved machine a burst outlasted its 250 ms, so the watch pinged before it would call itself current (bug 1703), and the tests' scripted office answered no ping. With the time of a burst set to zero in a built copy, the test never finished. The scripted office now answers pings, as a real one does. When a client gains a question, look at every fake that has to answer it.
+- In the same run, `TestNoSecretOutlastsAHandoverOrAnEscrow` reported the keys of the sitting committee as left behind. Its inventory reads the nodes' files every 100 ms, and its last reading was from when those keys were only offered. With the background readings kept from updating a record, a copy failed with the same list. The test now reads the files once more before it decides what should be gone, and that copy passes.

@@ -25,6 +25,7 @@ const erasureLimit = 20 * time.Second
 // Kinds are the secrets that the search must have had at least.
 func (v *inventory) requireErased(nodes []devnet.Process, kinds ...string) {
 	v.t.Helper()
+	v.look() // the last look may be from before the committee sat, when its keys were only offered
 	deadline, erased := time.Now().Add(erasureLimit), v.erased()
 	for _, kind := range kinds {
 		if !slices.Contains(slices.Collect(maps.Values(erased)), kind) {
