@@ -28,6 +28,10 @@ type Range struct {
 	// Proofs sets the Proof of each trade that can be read. Only an office needs that.
 	Proofs bool
 
+	// Listed, unless nil, is told the time of each trade's block as the reading of the trade begins. It is for an
+	// office's metrics, and is called from several goroutines.
+	Listed func(blockTime time.Time)
+
 	// LeftOut, unless nil, is told the first of each run of positions that no grant covers.
 	LeftOut func(position uint64)
 }
@@ -114,7 +118,7 @@ func (m *Member) newSettlement(ctx context.Context, r Range) (*settlement, error
 			return nil, code.Unavailable.Errorf("the ledger ends at position %d, before --to; add --follow to wait for the rest", end-1)
 		}
 	}
-	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut, proofs: r.Proofs}
+	s := &settlement{member: m, follow: r.Follow, from: from, next: from, last: cmp.Or(r.To, math.MaxUint64), until: r.Until, leftOut: r.LeftOut, proofs: r.Proofs, listed: r.Listed}
 	if empty {
 		s.last = from - 1
 	}

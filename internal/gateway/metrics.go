@@ -129,6 +129,11 @@ func (m *metrics) stages(t pipeline.Timing) {
 	m.stageSeconds.WithLabelValues("block").Observe(time.Since(t.Acked).Seconds())
 }
 
+// stage notes that a stage has just ended.
+func (m *metrics) stage(name string, began time.Time) {
+	m.stageSeconds.WithLabelValues(name).Observe(time.Since(began).Seconds())
+}
+
 func (m *metrics) block(b *ledger.Block) {
 	m.height.Set(float64(b.Header.Height))
 	m.epoch.Set(float64(b.Header.Epoch))

@@ -34,17 +34,21 @@ func (m *meter) delivered(p devnet.Process) uint64 {
 	return uint64(sent)
 }
 
-// stageTotals has the histogram of each stage of each gateway. The keys have no Mean.
+// stageTotals has the histogram of each stage of each gateway and office. The keys have no Mean.
 type stageTotals map[Stage]*dto.Histogram
 
 func (m *meter) stages() stageTotals {
 	totals := make(stageTotals)
 	for _, p := range m.processes {
-		if !p.IsGateway() {
+		metric, prefix := "sealed_gateway_stage_seconds", ""
+		switch {
+		case p.IsNode():
 			continue
+		case p.IsOffice():
+			metric, prefix = "sealed_office_age_seconds", "age_"
 		}
-		for _, series := range m.scrape(p, "sealed_gateway_stage_seconds") {
-			totals[Stage{Gateway: p.Name, Name: series.GetLabel()[0].GetValue()}] = series.GetHistogram()
+		for _, series := range m.scrape(p, metric) {
+			totals[Stage{Gateway: p.Name, Name: prefix + series.GetLabel()[0].GetValue()}] = series.GetHistogram()
 		}
 	}
 	return totals

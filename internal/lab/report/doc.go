@@ -37,7 +37,8 @@
 //     proposer gave the block, into to_block and to_receipt, and to_heard runs from there too.
 //   - time.slowest_by_part: The parts of the load that had most of the slowest 1%, with their percentage of those.
 //   - time.stages: The mean time of a gateway's batches in each stage: at the median gateway, the 90th percentile and
-//     the slowest, which is named.
+//     the slowest, which is named. Those whose names begin with age_ are of the offices, and divide to_heard. Each
+//     is the mean time from a trade's block until it was listed, read, judged or committed.
 //   - time.machines: For the machines that hold the same roles, the percentage of their cores that ran programs, ran
 //     the kernel, which is mostly sending and receiving, waited for a disk, were kept by the host, or were idle. These
 //     are means over the load, for the median machine, the 90th percentile and the last, in the order of least idle last.

@@ -196,7 +196,7 @@ func (w *Time) write(line func(name, format string, args ...any)) {
 		line("step "+s.Name, "p50 %v ms, p90 %v ms, p99 %v ms; %v ms of the slowest 1%%", s.P50Ms, s.P90Ms, s.P99Ms, s.SlowestMeanMs)
 	}
 	for _, s := range w.Stages {
-		line("stage "+s.Name, "%v ms at the median gateway, and %v ms at %s", s.MedianMs, s.SlowestMs, s.Slowest)
+		line("stage "+s.Name, "%v ms at the median process, and %v ms at %s", s.MedianMs, s.SlowestMs, s.Slowest)
 	}
 	for _, g := range w.Machines {
 		line("machines", "%d with %s; the median had %v", g.Count, g.Roles, g.Median)

@@ -121,6 +121,7 @@ type Books struct {
 	expiries     knownExpiries
 	members      recentMembers
 	doubts       openDoubts
+	ages         *ages
 	totalsGone   chan struct{} // has a token once the totals have been dropped
 
 	// beforeCommit is given trades, and a roster that covers them, before the tables have them. It is set before they are followed.
@@ -146,7 +147,7 @@ func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, err
 
 func newBooks(ledger digest.Hash) *Books {
 	b := &Books{Zone: time.UTC, wary: make(map[string]int), ledger: ledger, reading: semaphore.NewWeighted(int64(2 * scanners)), readingAhead: semaphore.NewWeighted(1)}
-	b.totalsGone = make(chan struct{}, 1)
+	b.totalsGone, b.ages = make(chan struct{}, 1), newAges()
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.expiries.byList = recent.NewMap[list, *expiring](maxKnownExpiring)

@@ -92,7 +92,7 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 			if unchecked := b.unchecked.Load(); unchecked > 0 {
 				log.Info("checking the rows of an earlier build against the ledger, and confirming no answer until that is done", "through", unchecked)
 			}
-			metrics.MustRegister(prometheus.NewGaugeFunc(
+			metrics.MustRegister(b.ages, prometheus.NewGaugeFunc(
 				prometheus.GaugeOpts{Name: "sealed_office_position", Help: "The position of the last trade in the office's database."},
 				func() float64 { return float64(b.Position()) }))
 			log.Info("starting", "ledger", m.Ledger().ID(), "position", b.Position(), "listen", c.Listen)

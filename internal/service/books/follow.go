@@ -25,13 +25,24 @@ type Source interface {
 // A loggedSource says when the office's grant has run out, since its stream then only waits for another.
 type loggedSource struct {
 	*client.Member
-	log *slog.Logger
+	log  *slog.Logger
+	ages *ages
 }
 
 func (s loggedSource) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*client.Trade, error] {
-	return s.SettleRange(ctx, client.Range{From: from, Follow: follow, Proofs: true, LeftOut: func(position uint64) {
+	trades := s.SettleRange(ctx, client.Range{From: from, Follow: follow, Proofs: true, Listed: s.ages.listed.note, LeftOut: func(position uint64) {
 		s.log.Error("no grant covers the next trade, so the office answers nothing until one does", "position", position)
 	}})
+	return func(yield func(*client.Trade, error) bool) {
+		for t, err := range trades {
+			if err == nil {
+				s.ages.read.note(t.Time)
+			}
+			if !yield(t, err) {
+				return
+			}
+		}
+	}
 }
 
 const (
@@ -56,7 +67,14 @@ func (b *Books) Follow(ctx context.Context, source Source) error {
 	settle := func(ctx context.Context, r client.Range) iter.Seq2[*client.Trade, error] {
 		return source.Settle(ctx, r.From, true)
 	}
-	return b.take(ctx, source, client.Range{From: b.Position() + 1}, settle, b.commit)
+	commit := func(ctx context.Context, batch []*posting) error {
+		err := b.commit(ctx, batch)
+		for _, p := range batch {
+			b.ages.committed.note(time.UnixMilli(p.trade.timeMs))
+		}
+		return err
+	}
+	return b.take(ctx, source, client.Range{From: b.Position() + 1}, settle, commit)
 }
 
 // A settler yields the trades of a range.
@@ -177,7 +195,11 @@ func (b *Books) post(ctx context.Context, in chan *round, room *semaphore.Weight
 			if <-r.judged; r.err != nil {
 				return r.err
 			}
+			fresh := r.trades[0].Position > b.Position() // earlier ones are being read again
 			for _, p := range r.postings {
+				if fresh {
+					b.ages.judged.note(time.UnixMilli(p.trade.timeMs))
+				}
 				if err := send(ctx, out, p); err != nil {
 					return err
 				}

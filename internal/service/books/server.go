@@ -66,7 +66,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 
 	calls := s.startWatching(ctx, tasks, m, listener, w, files)
 	context.AfterFunc(ctx, func() { web.Close() })
-	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log}) })
+	tasks.Go(func() error { return b.Follow(ctx, loggedSource{m, log, b.ages}) })
 	tasks.Go(func() error { return s.retryLost(ctx) })
 	tasks.Go(func() error { return s.settleDoubts(ctx) })
 	tasks.Go(func() error { return b.keepUp(ctx, log) })

@@ -1,0 +1,27 @@
+package books
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// ages records how old trades are, by their block's time, as they pass each stage on their way to the watchers.
+// The differences between the stages' means say where hearing waits.
+type ages struct {
+	*prometheus.HistogramVec
+	listed, read, judged, committed age
+}
+
+// An age is the histogram of one stage.
+type age struct{ prometheus.Observer }
+
+func (a age) note(blockTime time.Time) { a.Observe(max(time.Since(blockTime), 0).Seconds()) }
+
+func newAges() *ages {
+	vec := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "sealed_office_age_seconds", Help: "How long after its block's time a trade passes each stage.", Buckets: prometheus.ExponentialBuckets(1.0/32, 2, 10),
+	}, []string{"stage"})
+	of := func(stage string) age { return age{vec.WithLabelValues(stage)} }
+	return &ages{vec, of("listed"), of("read"), of("judged"), of("committed")}
+}
