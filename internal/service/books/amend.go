@@ -117,8 +117,8 @@ func (k *knownAmendments) of(run int64) *runAmendments {
 }
 
 // within returns a member's amendments from one position to another of the same run.
-func (k *knownAmendments) within(v *view, member string, first, last, returns int64) ([]amendment, error) {
-	run := first >> runBits
+func (k *knownAmendments) within(v *view, member string, first, last int64) ([]amendment, error) {
+	run, returns := first>>runBits, v.sums.returns
 	r := k.of(run)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -158,16 +158,12 @@ func (k *knownAmendments) between(v *view, member string, after, through uint64)
 	if after >= through || v.trusting {
 		return nil, nil
 	}
-	returns, err := v.returnsSum()
-	if err != nil {
-		return nil, err
-	}
 	runs, err := v.runsWithChanges(after, through)
 	if err != nil {
 		return nil, err
 	}
 	for _, run := range runs {
-		found, err := k.within(v, member, max(run<<runBits, int64(after)+1), min((run+1)<<runBits-1, int64(through)), returns)
+		found, err := k.within(v, member, max(run<<runBits, int64(after)+1), min((run+1)<<runBits-1, int64(through)))
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"database/sql"
 	_ "embed"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,11 +40,11 @@ const schemaVersion = 4
 // A dialect is all that differs between the two databases.
 type dialect struct {
 	types         *strings.Replacer
-	insert        string             // the verb
-	hasSchema     string             // a query
-	parameter     func(n int) string // for statements that have many; SQLite looks up numbered ones in quadratic time
-	among         func(positions []int64) (condition string, argument any)
-	amongDeals    func(ids [][]byte) (condition string, args []any)
+	insert        string                                                               // the verb
+	hasSchema     string                                                               // a query
+	parameter     func(n int) string                                                   // for statements that have many; SQLite looks up numbered ones in quadratic time
+	oneOf         func(column string, values []int64) (condition string, argument any) // whose parameter is the first
+	amongDeals    func(ids [][]byte) (condition string, argument any)
 	snapshot      *sql.TxOptions    // of a transaction that reads the tables of one moment
 	beforeWriting func(*view) error // begins a transaction that writes, after which no other does
 	atOpening     string            // a statement that runs once the tables exist, or nothing
@@ -56,8 +57,8 @@ var (
 			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;", "{clustered}", "", "{each offset}", "json_array_elements_text(CAST(p.offsets AS json))"),
 		hasSchema:  `SELECT to_regclass('office') IS NOT NULL`,
 		parameter:  func(n int) string { return fmt.Sprint("$", n) },
-		among:      func(positions []int64) (string, any) { return `position = ANY($1)`, positions },
-		amongDeals: func(ids [][]byte) (string, []any) { return `deal = ANY($1)`, []any{ids} },
+		oneOf:      func(column string, values []int64) (string, any) { return column + ` = ANY($1)`, values },
+		amongDeals: func(ids [][]byte) (string, any) { return `deal = ANY($1)`, ids },
 		snapshot:   &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
 		// The server may still be committing for an office that was killed, and the lock waits for that. The
 		// limits end the session of one whose machine has died, which would hold the lock for two hours.
@@ -77,18 +78,24 @@ var (
 		hasSchema:     `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
 		parameter:     func(int) string { return "?" },
 		beforeWriting: (*view).stamp,
-		among: func(positions []int64) (string, any) {
-			array, _ := json.Marshal(positions) // integers always encode
-			return `position IN (SELECT value FROM json_each($1))`, string(array)
+		oneOf: func(column string, values []int64) (string, any) {
+			array, _ := json.Marshal(values) // integers always encode
+			return column + ` IN (SELECT value FROM json_each($1))`, string(array)
 		},
-		amongDeals: func(ids [][]byte) (_ string, args []any) {
-			for _, id := range ids {
-				args = append(args, id)
+		amongDeals: func(ids [][]byte) (string, any) {
+			texts := make([]string, len(ids))
+			for i, id := range ids {
+				texts[i] = hex.EncodeToString(id)
 			}
-			return `deal IN (?` + strings.Repeat(",?", len(ids)-1) + `)`, args
+			array, _ := json.Marshal(texts) // strings always encode
+			return `deal IN (SELECT unhex(value) FROM json_each($1))`, string(array)
 		},
 	}
 )
+
+func (d *dialect) among(positions []int64) (condition string, argument any) {
+	return d.oneOf("position", positions)
+}
 
 // Books are the office's tables. They are safe for concurrent use, with one call of Follow at a time.
 type Books struct {
@@ -102,10 +109,13 @@ type Books struct {
 	copier  *sql.DB // for SQLite's checkpoints, which must not wait for a reader while they hold up the writer
 	ledger  digest.Hash
 
+	prepared *preparedQueries // for readers, unless nil
+
 	logPath  string // that of SQLite's write-ahead log
 	staleLog string // where Open has moved a log of SQLite's that did not fit the file, if it has
 
 	reading   *semaphore.Weighted // the readers' connections
+	effort    effort
 	returns   returns
 	writing   sync.Mutex
 	wary      map[string]int            // by table, the commits that are left of a warySpell; guarded by writing
@@ -115,6 +125,7 @@ type Books struct {
 	unchecked atomic.Uint64             // the head's, as of the last commit
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
+	unannounced  unannounced
 	endings      knownEndings
 	amendments   knownAmendments
 	recovered    recoveredAdjustments
@@ -134,6 +145,15 @@ type Books struct {
 
 // scanners is how many queries one statement runs at once.
 var scanners = min(runtime.GOMAXPROCS(0), 8)
+
+// pagers is how many watchers' pages are read at once. They get half of the connections at most, so that calls are still answered.
+// SQLite works in this process, under locks that its writer needs too, so there they get a quarter of the cores.
+func (b *Books) pagers() int64 {
+	if b.dialect == sqlite {
+		return int64(min(max(runtime.GOMAXPROCS(0)/4, 2), scanners))
+	}
+	return int64(scanners)
+}
 
 // Open opens one ledger's books, and makes the tables if the database has none.
 func Open(ctx context.Context, database string, ledger digest.Hash) (*Books, error) {

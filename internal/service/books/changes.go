@@ -77,8 +77,8 @@ func (v *view) dealsOf(changes []change) (map[string]*sale, error) {
 		for i, c := range part {
 			ids[i] = c.deal
 		}
-		condition, args := v.dialect.amongDeals(ids)
-		if _, err := v.rows(&sold, condition, args, func() { found[string(sold.deal)] = new(sold) }); err != nil {
+		condition, argument := v.dialect.amongDeals(ids)
+		if _, err := v.rows(&sold, condition, []any{argument}, func() { found[string(sold.deal)] = new(sold) }); err != nil {
 			return nil, err
 		}
 	}

@@ -83,6 +83,10 @@ func (b *Books) commit(ctx context.Context, batch []*posting) error {
 		if err := e.post(batch); err != nil {
 			return err
 		}
+		if e.head.unchecked == 0 {
+			in := b.returns.era()
+			e.committed = func() { b.unannounced.add(batch, e.repeats, in) }
+		}
 		e.head.position = last
 		if last >= e.head.unchecked {
 			e.head.unchecked = 0

@@ -72,6 +72,7 @@ func (b *Books) connectSQLite(ctx context.Context, database string) error {
 	if err != nil {
 		return err
 	}
+	b.prepared = &preparedQueries{db: b.readers}
 	b.prober, err = sql.Open("sqlite", forReaders)
 	if err != nil {
 		return err

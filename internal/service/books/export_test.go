@@ -78,14 +78,24 @@ func (b *Books) Page(ctx context.Context, span watchers.Span) (watchers.Page, er
 
 // News returns the entries that all watchers get for the trades after a position, and up to another.
 func (b *Books) News(ctx context.Context, after, through uint64) (entries []*watchers.Entry, _ error) {
-	err := b.read(ctx, func(v *view) error {
-		trades, err := v.tradesBetween(after, through)
+	err := b.readOn(ctx, b.readers, maxSilence, func(v *view) error {
+		trades, err := b.latestTrades(v, after, through)
 		if err == nil {
 			entries, err = b.news(v, trades, after)
 		}
 		return err
 	})
 	return entries, err
+}
+
+// A Cost is what something has asked of the database.
+type Cost struct{ Queries, Rows int64 }
+
+// CostOf returns that of a function. Nothing else may use the books meanwhile.
+func (b *Books) CostOf(do func()) Cost {
+	queries, rows := b.effort.queries.Load(), b.effort.rows.Load()
+	do()
+	return Cost{b.effort.queries.Load() - queries, b.effort.rows.Load() - rows}
 }
 
 // Describe returns all that an entry says.
@@ -217,13 +227,17 @@ func (b *Books) AsOffice() *Books {
 	return b
 }
 
-// Recalled returns what a watch gets out of order when it resumes from a cursor, on a ledger that has written nothing off.
-func (b *Books) Recalled(ctx context.Context, member string, cursor uint64) ([]*watchers.Entry, error) {
+// Source returns what gives watchers their pages, on a ledger that has written nothing off.
+func (b *Books) Source() watchers.Source {
 	tip := new(provenTip)
 	ledger := &tips{latest: tip, lostAsOf: tip}
 	past := func(context.Context) (Past, error) { return Past{}, nil }
-	f := &feed{books: b, tips: ledger, keeper: &keeper{tips: ledger}, past: past, paging: semaphore.NewWeighted(1)}
-	return f.Returned(ctx, watchers.Span{Member: member, After: cursor, Through: b.Position()})
+	return &feed{books: b, tips: ledger, keeper: &keeper{tips: ledger}, past: past, paging: semaphore.NewWeighted(b.pagers())}
+}
+
+// Recalled returns what a watch gets out of order when it resumes from a cursor.
+func (b *Books) Recalled(ctx context.Context, member string, cursor uint64) ([]*watchers.Entry, error) {
+	return b.Source().Returned(ctx, watchers.Span{Member: member, After: cursor, Through: b.Position()})
 }
 
 func DayOf(at time.Time) (from, to time.Time) {

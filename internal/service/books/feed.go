@@ -30,7 +30,7 @@ const (
 	maxKeptCount = 1 << 12
 )
 
-// A feed is the watchers.Source of an office. It reads each commit back once, for all watchers in all processes.
+// A feed is the watchers.Source of an office. It makes each commit's news once, for all watchers in all processes.
 type feed struct {
 	member *client.Member
 	books  *Books
@@ -39,7 +39,7 @@ type feed struct {
 	past   func(context.Context) (Past, error)
 	log    *slog.Logger
 
-	// paging keeps a crowd of watchers that catch up to half of the database's connections, so that calls are still answered.
+	// paging keeps a crowd of watchers that catch up from slowing the intake and the calls: see Books.pagers.
 	paging *semaphore.Weighted
 	// judged is the roster of the latest trades. It is set before they are committed.
 	judged atomic.Pointer[rosterInForce]
@@ -97,7 +97,7 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 	returned := b.returns.posted.Load() // it counts every comeback from before the commit of that position
 	if through > state.Through || returned > state.comeback || !state.lossesKnown {
 		err := b.readOn(ctx, b.readers, maxSilence, func(v *view) error { // not in line behind the calls
-			trades, err := v.tradesBetween(state.Through, through)
+			trades, err := b.latestTrades(v, state.Through, through)
 			if err != nil {
 				return err
 			}

@@ -5,11 +5,14 @@ import (
 	"flag"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +20,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
+	"tidewater.example/sealed/internal/service/books/watchers"
 )
 
 // cpuTimes returns what this process has used, and what its grandchildren have, which are PostgreSQL's sessions and helpers.
@@ -79,6 +83,35 @@ func BenchmarkCommit(b *testing.B) {
 // dealsPerSecond paces BenchmarkFollow, which then reports how long a deal waits until it can be pushed. At zero it reports the most that the office takes.
 var dealsPerSecond = flag.Int("rate", 0, "give BenchmarkFollow so many deals a second")
 
+// pagers is how many watchers are catching up beside BenchmarkFollow at any moment.
+var pagers = flag.Int("pagers", 0, "have so many watchers ask for pages beside BenchmarkFollow")
+
+// pageBeside has each pager ask for all trades of one random member after another, until stop is called, which returns how many pages they got.
+func pageBeside(b *testing.B, g *grid, from *books.Books) (stop func() int64) {
+	ctx, cancel := context.WithCancel(b.Context())
+	source := from.Source()
+	var paging sync.WaitGroup
+	var pages atomic.Int64
+	for range *pagers {
+		paging.Go(func() {
+			for from.Await(ctx, 1) == nil && ctx.Err() == nil {
+				_, err := source.Page(ctx, watchers.Span{Member: g.names[rand.IntN(members)], Through: from.Position()})
+				if err != nil && ctx.Err() == nil {
+					b.Error(err)
+					return
+				}
+				pages.Add(1)
+			}
+		})
+	}
+	return func() int64 {
+		served := pages.Load()
+		cancel()
+		paging.Wait()
+		return served
+	}
+}
+
 // A steadySource gives its trades in 80 entries a second, as a stream does that twenty gateways feed.
 type steadySource struct {
 	source
@@ -122,6 +155,7 @@ func BenchmarkFollow(b *testing.B) {
 			b.ResetTimer()
 			steady, followed := steadySource{deals, time.Now()}, make(chan error, 1)
 			go func() { followed <- empty.Follow(b.Context(), steady) }()
+			stopPaging := pageBeside(b, g, empty)
 			var waits []time.Duration
 			for pushed := uint64(0); pushed < uint64(b.N); {
 				must(b, empty.Await(b.Context(), pushed+1))
@@ -136,6 +170,7 @@ func BenchmarkFollow(b *testing.B) {
 			}
 			must(b, <-followed)
 			b.StopTimer()
+			b.ReportMetric(float64(stopPaging())/b.Elapsed().Seconds(), "pages/s")
 			reportCPU(b, own, server)
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "deals/s")
 			if slices.Sort(waits); len(waits) > 0 {

@@ -69,9 +69,13 @@ func (v *view) checkSum(read int64, first list, lastMinor int64) error {
 	var sum, written int64
 	err := v.query(query, []any{first.name, first.major, first.member, first.minor, lastMinor}, []any{&sum}, func() { written = plus(written, sum) })
 	if err == nil && read != written {
-		return v.damaged("the rows of the list %s are not all those that were written", first.name)
+		return v.incomplete(first)
 	}
 	return err
+}
+
+func (v *view) incomplete(l list) error {
+	return v.damaged("the rows of the list %s are not all those that were written", l.name)
 }
 
 // delivered reads into r each row of its table whose delivery is of a class, and starts within a span.
@@ -157,12 +161,19 @@ func (v *view) tradesAt(positions ...int64) ([]trade, error) {
 
 // salesOf returns, by position, the sale of each trade that has one. That of a repeated acceptance is its first's.
 func (v *view) salesOf(trades []trade) (map[int64]sale, error) {
-	sales := make(map[int64]sale)
+	sales := make(map[int64]sale, len(trades))
 	for _, kind := range []energy.Kind{deal.KindDeal, energy.KindEnergy} {
-		ofKind := slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return t.kind != string(kind) })
+		var ofKind []trade
 		var positions []int64
-		for _, t := range ofKind {
-			positions = append(positions, t.position)
+		for _, t := range trades {
+			if t.kind != string(kind) {
+				continue
+			}
+			if sold := v.postedSale(t.position); sold != nil {
+				sales[t.position] = *sold
+			} else {
+				ofKind, positions = append(ofKind, t), append(positions, t.position)
+			}
 		}
 		found, err := rowsAt(v, sale{oneSided: kind == energy.KindEnergy}, positions)
 		if err != nil {

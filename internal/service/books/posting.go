@@ -16,6 +16,8 @@ type posting struct {
 	sale   sale    // that it makes, or takes back
 	change *change // unless it accepts a deal, or is about none
 	ends   bool
+
+	repeats bool // it accepts a deal again; that is known once it is committed
 }
 
 func newPosting(t *client.Trade, v *deal.Verdict) *posting {

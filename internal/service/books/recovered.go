@@ -49,11 +49,7 @@ func (r *recoveredAdjustments) within(v *view, span client.Span) (map[string][]i
 	if v.trusting {
 		return nil, nil
 	}
-	returns, err := v.returnsSum()
-	if err != nil {
-		return nil, err
-	}
-	through := min(span.Last, uint64(v.head.position))
+	through, returns := min(span.Last, uint64(v.head.position)), v.sums.returns
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if known := r.bySpan[span]; known.through == through && known.returns == returns {

@@ -32,6 +32,21 @@ type returns struct {
 	posted       atomic.Int64 // that of the latest that is committed
 }
 
+// An era lasts from one rewrite to the next. Within it the tables only gain rows at their end, so what is known of them stays true.
+type era struct {
+	rewrites uint64 // before it
+	certain  bool   // or a rewrite was under way
+}
+
+// is reports whether two eras are known to be the same.
+func (e era) is(other era) bool { return e.certain && e == other }
+
+// era returns the present one.
+func (r *returns) era() era {
+	ended := r.ended.Load()
+	return era{ended, r.begun.Load() == ended}
+}
+
 // steady makes an answer, and fails if a trade was posted into its past meanwhile.
 func (r *returns) steady(answer func() error) error {
 	before := r.ended.Load()

@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -31,12 +32,32 @@ type view struct {
 	tx       *sql.Tx
 	dialect  *dialect
 	progress func() // says that the database has answered
-	trusting bool   // it takes rows with no checksum, and lists with no sum
+	effort   *effort
+	trusting bool // it takes rows with no checksum, and lists with no sum
 
 	head     head
+	sums     headSums
+	era      era              // of a view that reads
+	posted   []*posting       // see latestTrades
+	prepared *preparedQueries // unless nil, it has the view's queries
 	members  *memberIndex
 	wary     map[string]int    // the books', for a view that writes
 	returned map[int64][]int64 // see returnedTo
+}
+
+// An effort counts what the database has been asked for. The tests hold each answer's cost against it.
+type effort struct{ queries, rows atomic.Int64 }
+
+func (e *effort) add(rows int) {
+	e.queries.Add(1)
+	e.rows.Add(int64(rows))
+}
+
+// headSums are those of the lists that many answers need, as they were when the view began.
+type headSums struct {
+	returns int64 // it changes whenever a trade is posted into the past
+	leftOut int64
+	alone   int64
 }
 
 // transact runs a transaction, which fails if the database is silent for so long.
@@ -48,7 +69,10 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 	defer cancel()
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
-	v := &view{ctx: watched, dialect: b.dialect, members: b.members.Load(), wary: b.wary, progress: func() { watchdog.Reset(silence) }}
+	v := &view{ctx: watched, dialect: b.dialect, members: b.members.Load(), wary: b.wary, effort: &b.effort, progress: func() { watchdog.Reset(silence) }}
+	if db == b.readers {
+		v.prepared = b.prepared
+	}
 	err := v.run(db, db == b.writer, do)
 	if corrupt(err) {
 		err = v.damaged("%v", err)
@@ -116,7 +140,7 @@ func (b *Books) read(ctx context.Context, do func(*view) error) error {
 
 func (b *Books) readOn(ctx context.Context, db *sql.DB, silence time.Duration, do func(*view) error) error {
 	committed := int64(b.Position()) // before the view begins, which may not see a later commit
-	last := b.lastHead.Load()
+	last, before := b.lastHead.Load(), b.returns.era()
 	return b.transact(ctx, db, silence, func(v *view) error {
 		if err := v.checkHead(b.ledger[:], committed); err != nil {
 			return err
@@ -125,6 +149,9 @@ func (b *Books) readOn(ctx context.Context, db *sql.DB, silence time.Duration, d
 			if err := v.checkUnchanged(last); err != nil {
 				return err
 			}
+		}
+		if before.is(b.returns.era()) && v.head.unchecked == 0 {
+			v.era = before
 		}
 		v.trusting = v.head.unchecked > 0 && ctx.Value(provisionalKey{}) != nil
 		return do(v)
@@ -144,7 +171,16 @@ func (v *view) checkHead(ledger []byte, committed int64) error {
 		return fmt.Errorf("database: %w: they have gone back from position %d to %d, as after a restore; start the office again, and it reads the rest from the ledger",
 			ErrUnsound, committed, v.head.position)
 	}
-	return v.checkSum(v.head.total, totalList, 0)
+	var name string
+	var sum int64
+	sums := make(map[string]int64)
+	const query = `SELECT list, sum FROM sums WHERE list IN ($1, $2, $3, $4) AND major = 0 AND member = '' AND minor = 0`
+	err = v.query(query, []any{totalList.name, returnsList.name, leftOutList.name, aloneList.name}, []any{&name, &sum}, func() { sums[name] = sum })
+	if err == nil && sums[totalList.name] != v.head.total {
+		return v.incomplete(totalList)
+	}
+	v.sums = headSums{returns: sums[returnsList.name], leftOut: sums[leftOutList.name], alone: sums[aloneList.name]}
+	return err
 }
 
 // checkUnchanged notices the loss of a commit that moved no position, such as one that settled a doubt or took in a returned trade.
@@ -167,15 +203,25 @@ func (v *view) exec(statement string, args ...any) error {
 	return err
 }
 
+func (v *view) begin(query string, args []any) (*sql.Rows, error) {
+	if v.prepared != nil {
+		return v.prepared.query(v.ctx, v.tx, query, args)
+	}
+	return v.tx.QueryContext(v.ctx, query, args...)
+}
+
 // query scans each row into the same fields, and then calls each.
 func (v *view) query(query string, args, fields []any, each func()) error {
 	defer v.progress()
-	rows, err := v.tx.QueryContext(v.ctx, query, args...)
+	rows, err := v.begin(query, args)
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
-	for count := 1; rows.Next(); count++ {
+	count := 0
+	defer func() { v.effort.add(count) }()
+	for rows.Next() {
+		count++
 		if err := rows.Scan(fields...); err != nil {
 			return cmp.Or(v.ctx.Err(), v.damaged("a column has a value of another type"))
 		}

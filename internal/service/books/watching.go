@@ -33,7 +33,7 @@ func (s *server) startWatching(ctx context.Context, tasks *errgroup.Group, m *cl
 	}
 	f := &feed{
 		member: s.member, books: s.books, tips: s.tips, keeper: k, past: s.past, log: s.log,
-		paging: semaphore.NewWeighted(int64(scanners)),
+		paging: semaphore.NewWeighted(s.books.pagers()),
 	}
 	s.books.beforeCommit = func(trades []*client.Trade, roster *client.Roster) {
 		k.put(trades)
