@@ -11,7 +11,7 @@ import (
 )
 
 // A StaleShare is a deal that was adjusted to its share of some readings, before its seller made or ended another deal for that time.
-// A deal that came after such an adjustment, and has had none itself, is one too.
+// A deal that came after some readings for its time were applied, and has had no such adjustment, is one too.
 // Its amount may be wrong until `sealed deal adjust` is given those readings again.
 type StaleShare struct {
 	Position uint64    `json:"position"` // of the trade that accepted the deal, as in a Share
@@ -33,6 +33,12 @@ func (c *Client) StaleShares(ctx context.Context, p Period) ([]StaleShare, error
 // MeteredShares is like StaleShares, but returns every deal whose amount follows from readings, with the span that its reason names.
 func (c *Client) MeteredShares(ctx context.Context, p Period) ([]StaleShare, error) {
 	return c.shares(ctx, officeapi.MeteredPath, p)
+}
+
+// Coverage is like StaleShares, but returns the spans for which the office knows each seller to have readings, with no Position.
+// An office of release 0.4.1 cannot tell either.
+func (c *Client) Coverage(ctx context.Context, p Period) ([]StaleShare, error) {
+	return c.shares(ctx, officeapi.CoveragePath, p)
 }
 
 func (c *Client) shares(ctx context.Context, path string, p Period) (stale []StaleShare, _ error) {

@@ -47,7 +47,7 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 	var failures []error
 	failed := make(map[deal.ID]bool)
 	for pass := 0; ; pass++ {
-		findings, err := a.find(ctx, readings)
+		findings, listed, err := a.find(ctx, readings)
 		if err != nil {
 			return report, errors.Join(append(failures, err)...)
 		}
@@ -64,6 +64,9 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 		switch {
 		case a.DryRun || len(due) == 0:
 			report.Changed = append(report.Changed, due...)
+			if !a.DryRun {
+				failures = append(failures, a.cover(ctx, readings, listed))
+			}
 			return report, errors.Join(slices.Concat(failures, s.unsettled, unknown)...)
 		case pass == maxPasses:
 			return report, client.ErrUnavailable.Errorf("the office still has %d deals at other amounts than the readings give; "+
@@ -108,13 +111,13 @@ func (a *Adjuster) checkNames(ctx context.Context, readings Readings) error {
 	return nil
 }
 
-// find holds the readings against the deals that stand, and that deliver within their span.
-func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, error) {
+// find holds the readings against the deals that stand, and that deliver within their span. It also returns that span, with the closing that it has listed.
+func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, office.Period, error) {
 	var sales []Sale
 	p := office.Period{Without: a.Without}
 	p.From, p.To = readings.Span()
 	if p.To.Sub(p.From) > deal.MaxDelivery {
-		return nil, client.ErrMalformed.Errorf("the readings go from %s to %s, which is over 366 days; look for a mistyped year, or split the file",
+		return nil, p, client.ErrMalformed.Errorf("the readings go from %s to %s, which is over 366 days; look for a mistyped year, or split the file",
 			p.From.Format(time.RFC3339), p.To.Format(time.RFC3339))
 	}
 	summary, err := a.Office.Items(ctx, p, func(s *office.Share) error {
@@ -128,7 +131,7 @@ func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, erro
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, p, err
 	}
 	p.AsOf, p.Without = summary.AsOf, summary.Without
 	findings := Plan(readings, sales)
@@ -141,7 +144,7 @@ func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, erro
 		err = nil
 	}
 	markStale(findings, stale, recorded)
-	return findings, err
+	return findings, p, err
 }
 
 // markStale also marks a share whose reason names too short a span, as those of release 0.4.0 do, since the office would miss its rivals.

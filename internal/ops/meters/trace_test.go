@@ -1,9 +1,10 @@
 package meters
 
 import (
+	"slices"
 	"testing"
 
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
 
@@ -27,11 +28,23 @@ func TestAShareThatNamesTooShortASpanIsAdjustedAnew(t *testing.T) {
 	}
 }
 
-// The office knows of readings only by their adjustments, so it can hold a late deal against none if a run saves none.
+// The office can hold a late deal only against readings that it knows of.
 func TestARunThatLowersNothingLeavesATrace(t *testing.T) {
-	knownbug.Fails(t, 1582, `the run saves nothing`, func(t *testing.T) {
-		if len(dueFor(t, 10, 10)) == 0 {
-			t.Error("the run saves nothing")
+	reading := func(from, to int) Reading { return Reading{Start: minute(from), End: minute(to), Wh: 10} }
+	run := func(from, to, step int) officeapi.Run {
+		return officeapi.Run{Seller: "elm", Read: officeapi.Delivery{Start: minute(from).Unix(), End: minute(to).Unix()}, Step: int64(60 * step)}
+	}
+	readings := Readings{"elm": {reading(0, 30), reading(30, 60), reading(60, 75), reading(120, 135)}}
+	for name, c := range map[string]struct {
+		known office.StaleShare
+		want  []officeapi.Run
+	}{
+		"another seller's": {office.StaleShare{Seller: "oak", From: minute(0), To: minute(135)}, []officeapi.Run{run(0, 60, 30), run(60, 75, 15), run(120, 135, 15)}},
+		"a part of a run":  {office.StaleShare{Seller: "elm", From: minute(30), To: minute(135)}, []officeapi.Run{run(0, 60, 30)}},
+		"all":              {office.StaleShare{Seller: "elm", From: minute(0), To: minute(135)}, nil},
+	} {
+		if got := uncovered(readings, []office.StaleShare{c.known}); !slices.Equal(got, c.want) {
+			t.Errorf("if the office knows %s, the run saves %v", name, got)
 		}
-	})
+	}
 }

@@ -14,7 +14,7 @@ import (
 type posting struct {
 	trade  trade
 	sale   sale    // that it makes, or takes back
-	change *change // unless it accepts a deal, or is about none
+	change *change // unless it accepts a deal, or is about none and holds no coverage
 	ends   bool
 
 	repeats bool // it accepts a deal again; that is known once it is committed
@@ -42,6 +42,8 @@ func newPosting(t *client.Trade, v *deal.Verdict) *posting {
 	}
 	if v.Terms != nil && v.Kind != deal.KindDeal {
 		p.change = p.newChange(v)
+	} else {
+		p.change = coverageOf(t, v)
 	}
 	return p
 }

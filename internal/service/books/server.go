@@ -50,6 +50,7 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	mux.Handle("POST "+officeapi.CorrectionsPath, handle(s, billing(s, b.Corrections)))
 	mux.Handle("POST "+officeapi.StalePath, handle(s, billing(s, b.Stale)))
 	mux.Handle("POST "+officeapi.MeteredPath, handle(s, billing(s, b.Metered)))
+	mux.Handle("POST "+officeapi.CoveragePath, handle(s, billing(s, b.Coverage)))
 	mux.Handle("POST "+officeapi.DisclosurePath, handle(s, s.disclose))
 	mux.Handle("POST "+officeapi.AcceptancesPath, handle(s, s.acceptances))
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {

@@ -16,12 +16,13 @@ import (
 	"tidewater.example/sealed/office"
 )
 
-// A metered is an adjustment that follows from readings.
+// A metered is an adjustment that follows from readings, or a run of a coverage.
 type metered struct {
-	accepted, adjusted int64 // the positions
+	accepted, adjusted int64 // the positions; a coverage has no acceptance, and is as of the second
 	read               span  // of those readings
+	covers             span  // the part of that for which every period that overlaps it has this metered
 	isLowered, isStale bool
-	isPast             bool // its deal has ended or has another by now, so it shows only that there are such readings
+	isPast             bool // it has no deal, or that has ended or has another by now, so it shows only that there are such readings
 }
 
 // A rival is a deal that has come or gone.
@@ -84,6 +85,9 @@ func (b *Books) shares(ctx context.Context, p office.Period, through uint64, ans
 		if err := t.scanChanged(ctx, t.period, s.note); err != nil {
 			return err
 		}
+		if err := t.scanCoverages(ctx, s); err != nil {
+			return err
+		}
 		return answer(t, s)
 	})
 }
@@ -105,11 +109,26 @@ func (s *sharing) note(sold *sale, changes []change, counts func(int64) bool) {
 		isPast = isPast || isInForce
 		read, isMetered := officeapi.MeteredSpan(string(c.reason), officeapi.Delivery{Start: sold.start, End: sold.end})
 		if isMetered {
-			m := metered{accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, isLowered: c.wh < sold.wh, isPast: !isInForce}
-			s.ofSeller[sold.seller], s.hasShare[stood.accepted] = append(s.ofSeller[sold.seller], m), true
-			s.reach = span{min(s.reach.from, read.Start), max(s.reach.to, read.End)}
-			s.longest, s.earliest = max(s.longest, read.End-read.Start), min(s.earliest, c.position)
+			s.hasShare[stood.accepted] = true
+			s.add(sold.seller, metered{
+				accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, covers: span{sold.start, sold.end},
+				isLowered: c.wh < sold.wh, isPast: !isInForce,
+			})
 		}
+	}
+}
+
+func (s *sharing) add(seller string, m metered) {
+	s.ofSeller[seller] = append(s.ofSeller[seller], m)
+	s.reach = span{min(s.reach.from, m.read.from), max(s.reach.to, m.read.to)}
+	s.longest, s.earliest = max(s.longest, m.read.to-m.read.from), min(s.earliest, m.adjusted)
+}
+
+// noteBeyond takes in a deal of another period, which matters only as a rival.
+func (s *sharing) noteBeyond(sold *sale, changes []change, counts func(int64) bool) {
+	s.noteEnded(sold, changes, counts)
+	if stood := standingOf(sold, changes, counts); stood.revision > 0 && !sold.overlaps(s.period) {
+		s.hasShare[stood.accepted] = true
 	}
 }
 
@@ -129,6 +148,7 @@ func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) boo
 
 // meet marks the deals that a rival outdates. It lists the rival itself if that came after some readings for its time, until it has a share
 // of its own. Those that it outdates cannot stand in for it, since they may end, or be adjusted by readings for only a part of its delivery.
+// One of another period is listed only by a coverage, whose deals in this period have no metered that it could mark.
 func (s *sharing) meet(r rival) {
 	own, needed, isLate := s.ofSeller[r.seller], r.delivery, false
 	first, _ := slices.BinarySearchFunc(own, r.delivery.from-s.longest, func(m metered, from int64) int { return cmp.Compare(m.read.from, from) })
@@ -138,11 +158,11 @@ func (s *sharing) meet(r rival) {
 			continue
 		}
 		m.isStale = m.isStale || r.outdates(m)
-		if r.accepted > m.adjusted {
+		if r.accepted > m.adjusted && (m.accepted == 0 || r.delivery.overlaps(s.period)) {
 			needed, isLate = span{min(needed.from, m.read.from), max(needed.to, m.read.to)}, true
 		}
 	}
-	if isLate && r.ended == 0 && !s.hasShare[r.accepted] && r.delivery.overlaps(s.period) {
+	if isLate && r.ended == 0 && !s.hasShare[r.accepted] {
 		s.listed = append(s.listed, office.StaleShare{Position: uint64(r.accepted), Seller: r.seller, From: utc(needed.from), To: utc(needed.to)})
 	}
 }
@@ -153,7 +173,7 @@ func (t *tally) meetRivals(ctx context.Context, s *sharing) error {
 		return nil
 	}
 	for _, beyond := range []span{{s.reach.from, t.period.from}, {t.period.to, s.reach.to}} {
-		if err := t.scanChanged(ctx, beyond, s.noteEnded); err != nil {
+		if err := t.scanChanged(ctx, beyond, s.noteBeyond); err != nil {
 			return err
 		}
 	}
