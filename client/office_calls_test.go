@@ -98,6 +98,16 @@ func TestAStatementTurnsToTheOfficeThatHasATradeWhichIsWrittenOff(t *testing.T) 
 			t.Errorf("the statement of %+v ends with %+v and %v", p, summary, err)
 		}
 	}
+	o := office.New(g.member(1), lacking, office.Contact{Address: early.address, Priority: 1})
+	o.OnLosses = func(losses []office.Loss) { t.Errorf("the listing lacks %v", losses) }
+	var listed []office.Entry
+	for page, err := range o.List(within(t, ample), office.Query{}) {
+		g.must(err)
+		listed = append(listed, page...)
+	}
+	if len(listed) != 1 {
+		t.Errorf("the listing has %v", listed)
+	}
 }
 
 // fakeOffice ends every answer with one line.

@@ -165,6 +165,7 @@ type listedPage struct {
 	entries []Entry
 	amended []Amendment
 	losses  []Loss
+	gap     Gap
 	full    bool // more may follow
 }
 
@@ -189,11 +190,22 @@ func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error
 		}
 		var doubt error // of any page, which ends the sequence
 		var losses []Loss
-		told := 0
+		told, hasCompared := 0, false
 		for err == nil {
 			var page listedPage
-			first := request.Query.After == q.After
-			page, err = c.nextPage(ctx, request, first)
+			from := request.Query
+			page, err = c.nextPage(ctx, request)
+			if lacked := from.Lacks(page.losses); len(lacked) > 0 && !hasCompared {
+				var turned bool
+				hasCompared = true
+				if turned, err = c.turnFrom(ctx, lacked, request, from.After); turned || err != nil {
+					request.Query = from
+					continue
+				}
+			}
+			if c.OnGap != nil && from.After == q.After && len(page.gap.Returned) > 0 {
+				c.OnGap(page.gap)
+			}
 			losses = officeapi.JoinLosses(losses, q.Lacks(page.losses)) // another office may give the next page
 			if c.OnLosses != nil && len(losses) > told {
 				c.OnLosses(losses)
@@ -220,7 +232,7 @@ func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error
 }
 
 // nextPage moves the request's cursor past the page that it returns.
-func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query], first bool) (listedPage, error) {
+func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]) (listedPage, error) {
 	q, from := &request.Query, request.Query.After
 	var page []Entry
 	end, err := call[InboxEnd](ctx, c, officeapi.InboxPath, request, func(e *Entry) error {
@@ -235,9 +247,6 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 	if err != nil {
 		return listed, err
 	}
-	if c.OnGap != nil && first && len(end.Returned) > 0 {
-		c.OnGap(end.Gap)
-	}
 	place := from
 	for _, a := range end.Amended {
 		if a.Position > from || a.At <= place || a.At > request.Through || listed.full && a.At > q.After {
@@ -245,7 +254,7 @@ func (c *Client) nextPage(ctx context.Context, request *officeapi.Request[Query]
 		}
 		place = a.At
 	}
-	listed.amended, listed.losses = end.Amended, end.Losses
+	listed.amended, listed.losses, listed.gap = end.Amended, end.Losses, end.Gap
 	if len(end.Amended) >= officeapi.InboxPage {
 		listed.entries = slices.DeleteFunc(page, func(e Entry) bool { return e.Position > place })
 		listed.full, q.After = true, place

@@ -58,24 +58,42 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	return summary, p.CheckLosses(summary, writtenOff, corrects)
 }
 
-// holderFirst moves to the front the first office that has some written-off trades, if any does. An answer says only
+// holderFirst moves to the front the first office that has the most of some written-off trades. An answer says only
 // at its end what the office lacks, when its lines have been given out, so this asks each for a statement that has none.
 func (c *Client) holderFirst(ctx context.Context, offices []Contact, request officeapi.Request[Period], needed officeapi.Set) []Contact {
 	request.Query = Period{From: time.Unix(0, 0).UTC(), To: time.Unix(1, 0).UTC(), Member: request.Query.Member}
-	var asked Contact
-	err := c.inTurn(ctx, offices, func(t try) (another bool, _ error) {
-		asked = t.office
+	holder, most := offices[0], uint64(0)
+	_ = c.inTurn(ctx, offices, func(t try) (another bool, _ error) { // the call itself will say what fails
 		summary, err := callAt[Summary](ctx, c, t, officeapi.StatementPath, &request, func(*Line) error { return nil })
 		if err != nil {
 			return anotherMayServe(err), err
 		}
-		if needed.Minus(summary.Lacks.set()).Len() < needed.Len() {
-			return true, client.ErrWrittenOff
+		if held := needed.Minus(summary.Lacks.set()).Len(); held > most {
+			holder, most = t.office, held
 		}
-		return false, nil
+		return most < needed.Len(), client.ErrWrittenOff // with an error, inTurn remembers no office
 	})
-	if err != nil { // the call itself will say why
-		return offices
+	return withFirst(offices, holder)
+}
+
+// turnFrom reports whether another office has more of the written-off trades up to some losses than the one whose
+// page has named them. The client's calls then begin at that office.
+func (c *Client) turnFrom(ctx context.Context, losses []Loss, listing *officeapi.Request[Query], after uint64) (turned bool, _ error) {
+	offices := c.inOrder()
+	if len(losses) == 0 || len(offices) == 1 {
+		return false, nil
 	}
-	return withFirst(offices, asked)
+	name, err := c.member.Name(ctx)
+	if err != nil {
+		return false, err
+	}
+	writtenOff, err := c.member.WrittenOff(ctx)
+	if err != nil {
+		return false, err
+	}
+	needed := officeapi.Set(writtenOff).UpTo(losses[len(losses)-1].Last).Minus(officeapi.Through(after))
+	request := officeapi.Request[Period]{Ledger: listing.Ledger, Through: listing.Through, WaitMs: listing.WaitMs, Query: Period{Member: name}}
+	holder := c.holderFirst(ctx, offices, request, needed)[0]
+	c.answered.Store(&holder)
+	return holder != offices[0], nil
 }
