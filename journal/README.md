@@ -107,6 +107,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind the release's figures on one machine: whole deals, an aged index and overloads. |
 | [whole-deals-on-the-grid](whole-deals-on-the-grid.md) | Where the time of 20,000 whole deals a second goes at full size, beside the limits, and what binds. |
 | [the-grid-with-room](the-grid-with-room.md) | The round's final figures at full size, on machines that are under half full in calm. |
+| [the-small-grid](the-small-grid.md) | What binds 64 dealers of one core each, and what the changes to waiting gained there. |
 | [confirmations-in-lists](confirmations-in-lists.md) | Cheaper reads after a handover, why they were taken out, and what came back. |
 | [where-a-dealers-time-goes](where-a-dealers-time-goes.md) | A dealer's profile in version 4, the options that were weighed, and what stands in the way. |
 | [costs-of-4e1e733](costs-of-4e1e733.md) | That commit's workloads on the grid, its costs by role, and other systems. |

@@ -98,4 +98,6 @@ A client builds the tables of its check anew in each epoch, though the vault key
 
 - A member splits for the last committee that it has seen. So a gateway that keeps its first split after a change of key can open that with the old audit key and the vault key ([bug 988](bugs/988-a-first-split-for-an-old-audit-key.md)). This was first taken to concern only trades in flight. [A lease](the-committees-lease.md) has since cut it to five minutes.
 - Every grant carries every key, whatever its range. A grant for a range could carry only the keys of that range, but positions map to epochs only through the blocks, which a holder who signs offline does not have.
-- `sealed dev start` upgrades an older cluster, and sets no audit key on it.
+- `sealed dev start` upgrades an older cluster, and sets no audit key on it. We looked at having it set one, and that would be worse.
+  It would put the key into the folder that holds every dealer's secrets, so it would guard nothing. It would make a deposit that nobody had asked for, which opens all earlier trades.
+  And whoever then follows the upgrade's own step for the audit key would have two keys, of which their salvage names one.
