@@ -195,6 +195,7 @@ func retiredBetween(r *client.Roster, after, last uint64) (keys []client.PublicK
 }
 
 func (f *feed) publish(news *watchers.News) {
+	f.books.ages.published.noteSome([]*watchers.News{news})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.kept, f.weight = append(f.kept, news), f.weight+len(news.Entries)
@@ -206,10 +207,11 @@ func (f *feed) publish(news *watchers.News) {
 }
 
 // Next implements watchers.Source.
-func (f *feed) Next(ctx context.Context, after uint64) (*watchers.News, error) {
+func (f *feed) Next(ctx context.Context, after uint64) ([]*watchers.News, error) {
 	for {
 		news, arrived := f.keptAfter(after)
 		if news != nil {
+			f.books.ages.handed.noteSome(news)
 			return news, nil
 		}
 		select {
@@ -220,7 +222,7 @@ func (f *feed) Next(ctx context.Context, after uint64) (*watchers.News, error) {
 	}
 }
 
-func (f *feed) keptAfter(number uint64) (_ *watchers.News, arrived <-chan struct{}) {
+func (f *feed) keptAfter(number uint64) (_ []*watchers.News, arrived <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.kept) == 0 {
@@ -230,9 +232,9 @@ func (f *feed) keptAfter(number uint64) (_ *watchers.News, arrived <-chan struct
 	case number >= latest.Number:
 		return nil, f.arrived.Next()
 	case number == 0 || number+1 < first.Number:
-		return latest, nil
+		return []*watchers.News{latest}, nil
 	default:
-		return f.kept[number+1-first.Number], nil
+		return slices.Clone(f.kept[number+1-first.Number:]), nil
 	}
 }
 

@@ -313,11 +313,13 @@ func TestHearingAtAnOfficeAlone(t *testing.T) {
 		}
 		return err
 	})
-	stages.Go(func() (err error) {
+	stages.Go(func() error {
 		for noted, news := uint64(0), new(watchers.News); noted < total; {
-			if news, err = feed.Next(ctx, news.Number); err != nil {
+			all, err := feed.Next(ctx, news.Number)
+			if err != nil {
 				return err
 			}
+			news = all[len(all)-1]
 			for ; noted < news.Through; noted++ {
 				announced.note(table, noted+1)
 			}

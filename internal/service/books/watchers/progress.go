@@ -68,6 +68,8 @@ type step struct {
 	page     *Span // for Source.Page, after which the caller moves the cursor
 	entries  []*Entry
 	after    *officeapi.Pong
+
+	soFar officeapi.Pong // answers a ping while the source is being asked
 }
 
 // due reports whether next has a step to give.
@@ -88,10 +90,10 @@ func (p *progress) next(h *Horizon) (s step) {
 	pinged, newRoster := p.pinged, p.roster != h.Roster.Number
 	s.greet = p.fresh
 	p.fresh, p.pinged, p.roster = false, false, h.Roster.Number
-	soFar := &officeapi.Pong{Position: min(p.cursor, h.Through), Roster: h.Roster}
+	s.soFar = officeapi.Pong{Position: min(p.cursor, h.Through), Roster: h.Roster}
 	if h.Through < p.heldUntil {
 		if pinged || newRoster {
-			s.before = soFar
+			s.before = new(s.soFar)
 		}
 		return s
 	}
@@ -102,7 +104,7 @@ func (p *progress) next(h *Horizon) (s step) {
 	s.returned, p.returned = slices.DeleteFunc(p.returned, func(e *Entry) bool { return e.Position > p.cursor }), nil
 	behind := p.cursor < p.handFrom
 	if behind && pinged || newRoster && (behind || len(p.atHand) > 0) {
-		s.before = soFar
+		s.before = new(s.soFar)
 	}
 	if behind {
 		s.page = &Span{After: p.cursor, Through: p.handFrom}

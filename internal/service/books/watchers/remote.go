@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"net/rpc"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/sign"
@@ -38,18 +40,24 @@ type NextCall struct {
 	Ended int64 // the worker's connections so far
 }
 
+// SpanCall is the argument of a call that Abandon can end. It is exported for package rpc.
+type SpanCall struct {
+	ID uint64
+	Span
+}
+
 // A service is a Source in the form of package rpc.
 type service struct {
 	ctx      context.Context // ends with the worker
 	settings Settings
 	source   Source
 	ended    *atomic.Int64
+	open     sync.Map // of each SpanCall that is under way: its ID, and the context.CancelFunc
 }
 
 func (s *service) Settings(_ int, r *Reply[Settings]) error { return r.set(s.settings, nil) }
-func (s *service) Page(span Span, r *Reply[Page]) error     { return r.set(s.source.Page(s.ctx, span)) }
 
-func (s *service) Next(c NextCall, r *Reply[*News]) error {
+func (s *service) Next(c NextCall, r *Reply[[]*News]) error {
 	s.ended.Store(c.Ended)
 	return r.set(s.source.Next(s.ctx, c.After))
 }
@@ -60,8 +68,28 @@ func (s *service) Admit(key sign.PublicKey, r *Reply[Admission]) error {
 	return r.set(s.source.Admit(ctx, key))
 }
 
-func (s *service) Returned(span Span, r *Reply[[]*Entry]) error {
-	return r.set(s.source.Returned(s.ctx, span))
+func (s *service) Page(c SpanCall, r *Reply[Page]) error {
+	defer s.Abandon(c.ID, nil)
+	return r.set(s.source.Page(s.begin(c.ID), c.Span))
+}
+
+func (s *service) Returned(c SpanCall, r *Reply[[]*Entry]) error {
+	defer s.Abandon(c.ID, nil)
+	return r.set(s.source.Returned(s.begin(c.ID), c.Span))
+}
+
+// begin returns a context that lasts until Abandon.
+func (s *service) begin(id uint64) context.Context {
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.open.Store(id, cancel)
+	return ctx
+}
+
+func (s *service) Abandon(id uint64, _ *Reply[bool]) error {
+	if cancel, open := s.open.LoadAndDelete(id); open {
+		cancel.(context.CancelFunc)()
+	}
+	return nil
 }
 
 func (s *service) Handover(epoch uint64, r *Reply[push.Handover]) error {
@@ -83,16 +111,21 @@ func (s *service) Missed(position uint64, _ *Reply[bool]) error {
 // A remote is the Source of a worker.
 type remote struct {
 	client *rpc.Client
-	ended  atomic.Int64 // connections
-	trades atomic.Int64 // in the news, since adaptGarbage last looked
+	ended  atomic.Int64  // connections
+	spans  atomic.Uint64 // the ID of the last SpanCall
+	trades atomic.Int64  // in the news, since adaptGarbage last looked
 }
 
 func call[T any](ctx context.Context, r *remote, method string, argument any) (none T, _ error) {
 	var reply Reply[T]
+	answered := r.client.Go(serviceName+"."+method, argument, &reply, make(chan *rpc.Call, 1)).Done
 	select {
 	case <-ctx.Done():
+		if c, ok := argument.(SpanCall); ok {
+			go r.abandon(c.ID, answered)
+		}
 		return none, code.Unavailable.After(retryAfter, "the office has not answered its own process in time")
-	case done := <-r.client.Go(serviceName+"."+method, argument, &reply, make(chan *rpc.Call, 1)).Done:
+	case done := <-answered:
 		_, ofSource := errors.AsType[rpc.ServerError](done.Error)
 		switch {
 		case ofSource:
@@ -106,13 +139,26 @@ func call[T any](ctx context.Context, r *remote, method string, argument any) (n
 	}
 }
 
-func (r *remote) Next(ctx context.Context, after uint64) (*News, error) {
-	news, err := call[*News](ctx, r, "Next", NextCall{after, r.ended.Load()})
+// abandon has the pool end a call. It asks again until that has happened, since one call can overtake another there.
+func (r *remote) abandon(id uint64, answered <-chan *rpc.Call) {
+	for r.client.Call(serviceName+".Abandon", id, new(Reply[bool])) == nil {
+		select {
+		case <-answered:
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (r *remote) Next(ctx context.Context, after uint64) ([]*News, error) {
+	all, err := call[[]*News](ctx, r, "Next", NextCall{after, r.ended.Load()})
 	if err != nil { // it fails only when the office does, which says why in its own log
 		return nil, errPoolEnded
 	}
-	r.trades.Add(int64(len(news.Entries)))
-	return news, nil
+	for _, news := range all {
+		r.trades.Add(int64(len(news.Entries)))
+	}
+	return all, nil
 }
 
 func (r *remote) Admit(ctx context.Context, key sign.PublicKey) (Admission, error) {
@@ -120,11 +166,11 @@ func (r *remote) Admit(ctx context.Context, key sign.PublicKey) (Admission, erro
 }
 
 func (r *remote) Page(ctx context.Context, span Span) (Page, error) {
-	return call[Page](ctx, r, "Page", span)
+	return call[Page](ctx, r, "Page", SpanCall{r.spans.Add(1), span})
 }
 
 func (r *remote) Returned(ctx context.Context, span Span) ([]*Entry, error) {
-	return call[[]*Entry](ctx, r, "Returned", span)
+	return call[[]*Entry](ctx, r, "Returned", SpanCall{r.spans.Add(1), span})
 }
 
 func (r *remote) Handover(ctx context.Context, epoch uint64) (push.Handover, error) {

@@ -127,7 +127,7 @@ func (o *office) retire(name string) {
 	})
 }
 
-func (o *office) Next(ctx context.Context, after uint64) (*News, error) {
+func (o *office) Next(ctx context.Context, after uint64) ([]*News, error) {
 	defer context.AfterFunc(ctx, func() {
 		o.mu.Lock()
 		defer o.mu.Unlock()
@@ -137,10 +137,10 @@ func (o *office) Next(ctx context.Context, after uint64) (*News, error) {
 	defer o.mu.Unlock()
 	for ; ctx.Err() == nil; o.changed.Wait() {
 		if after == 0 {
-			return o.news[len(o.news)-1], nil
+			return o.news[len(o.news)-1:], nil
 		}
 		if i := slices.IndexFunc(o.news, func(n *News) bool { return n.Number > after }); i >= 0 {
-			return o.news[i], nil
+			return o.news[i:], nil
 		}
 	}
 	return nil, ctx.Err()

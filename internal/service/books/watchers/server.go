@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater.example/sealed/api"
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/digest"
@@ -49,12 +51,14 @@ type Server struct {
 	tls       *tls.Config
 	handovers *handovers
 	ready     chan struct{} // closed at the first news
+	arriving  *semaphore.Weighted
 	tasks     sync.WaitGroup
 
 	mu         sync.Mutex
 	horizon    Horizon
 	heardAt    time.Time             // of that horizon
 	advancedAt time.Time             // when its Through last rose
+	answeredAt time.Time             // when the source last gave a page
 	members    map[string][]*watcher // each one's, the oldest first
 	count      int
 	waiting    map[*watcher]struct{} // those whose progress waits
@@ -66,7 +70,7 @@ func NewServer(settings Settings, source Source, log *slog.Logger) *Server {
 	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, officeapi.WatchProtocols()
 	return &Server{
 		settings: settings, source: source, log: log, tls: config, handovers: newHandovers(source), ready: make(chan struct{}),
-		members: make(map[string][]*watcher), waiting: make(map[*watcher]struct{}),
+		members: make(map[string][]*watcher), waiting: make(map[*watcher]struct{}), arriving: semaphore.NewWeighted(maxArriving),
 	}
 }
 
@@ -76,15 +80,17 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stop()
 	go s.askForTime(ctx)
 	for last := uint64(0); ; {
-		news, err := s.source.Next(ctx, last)
+		all, err := s.source.Next(ctx, last)
 		if err != nil {
 			return err
 		}
-		s.apply(news, news.Number != last+1)
-		if last == 0 {
-			close(s.ready)
+		for _, news := range all {
+			s.apply(news, news.Number != last+1)
+			if last == 0 {
+				close(s.ready)
+			}
+			last = news.Number
 		}
-		last = news.Number
 	}
 }
 
@@ -138,7 +144,13 @@ func (s *Server) hand(entries []*Entry, add func(*progress, *Entry, *Horizon)) {
 
 // wake starts a watcher's sender if it has work and none runs, so that an idle watcher has only its reader. The caller holds s.mu.
 func (s *Server) wake(w *watcher) {
-	if !w.sending && (w.end != nil || w.progress.due(&s.horizon)) {
+	switch {
+	case w.roused != nil && (w.end != nil || w.progress.pinged):
+		select {
+		case w.roused <- struct{}{}:
+		default:
+		}
+	case !w.sending && (w.end != nil || w.progress.due(&s.horizon)):
 		w.sending = true
 		w.senders.Go(w.send)
 	}

@@ -21,8 +21,9 @@ import (
 
 // A Source is an office's books, and its view of the ledger. It is safe for concurrent use.
 type Source interface {
-	// Next waits for the news after the one with a number. If it keeps that no longer, or the number is zero, it gives its latest.
-	Next(ctx context.Context, after uint64) (*News, error)
+	// Next waits for the news after the one with a number, and gives it with all that has followed, so that a caller whose
+	// calls take long does not fall behind. If it keeps that no longer, or the number is zero, it gives only its latest.
+	Next(ctx context.Context, after uint64) ([]*News, error)
 	// Admit names the member that holds a key under the roster which a quorum of dealers says is in force during the call.
 	Admit(ctx context.Context, key sign.PublicKey) (Admission, error)
 	// Page returns the first of a member's entries in a span, as of the span's end, which must have been in the news.

@@ -31,7 +31,8 @@ type watcher struct {
 	// The server's lock guards these.
 	progress progress
 	sending  bool
-	end      error // why the watch is over, or nil
+	roused   chan struct{} // while the sender waits for the source, this tells it of a ping or of the end; or else nil
+	end      error         // why the watch is over, or nil
 }
 
 func newWatcher(ctx context.Context, s *Server, conn *tls.Conn) *watcher {
@@ -119,23 +120,14 @@ func (w *watcher) perform(next *step, view Horizon) error {
 	}
 	out.addLosses()
 	out.pong(next.before)
-	if next.recall != nil {
-		next.recall.Member = w.member
-		recalled, err := w.server.source.Returned(w.ctx, *next.recall)
-		out.fail(err)
-		out.records(recalled, true)
+	var missed backlog
+	if next.recall != nil || next.page != nil {
+		missed = w.awaitMissed(out, next)
 	}
+	out.records(missed.recalled, true)
 	out.records(next.returned, true)
-	if next.page != nil {
-		out.flush()
-		next.page.Member = w.member
-		page, err := w.server.source.Page(w.ctx, *next.page)
-		out.fail(err)
-		out.records(page.Entries, false)
-		w.server.mu.Lock()
-		w.progress.cursor = max(w.progress.cursor, page.Through)
-		w.server.mu.Unlock()
-	}
+	out.fail(missed.err)
+	out.records(missed.page.Entries, false)
 	out.records(next.entries, false)
 	out.pong(next.after)
 	out.flush()
