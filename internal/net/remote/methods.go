@@ -19,8 +19,10 @@ const (
 	// maxBatchReply fits the whole of a batch's columns that open it.
 	maxBatchReply = 2*batch.MaxBytes + ReplyBudget
 
-	// Queries that reach a dealer together share its wake-up and its multiplication.
-	readLinger = 30 * time.Millisecond
+	// Queries that reach a dealer together share its wake-up and its multiplication. Most for single trades go in lists, unless
+	// they are for a committee that has left. The others are mostly an office's, which come a block at a time and must not wait.
+	readLinger     = time.Millisecond
+	readPastLinger = 30 * time.Millisecond
 )
 
 // What gateways ask of dealers.
@@ -36,7 +38,7 @@ var (
 	Deny     = peer.Method{ID: 15, Name: "deny", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 	ReadList = peer.Method{ID: 41, Name: "read_list", Lane: peer.Reads, MaxRequest: read.MaxListed * small, MaxReply: 2 * ReplyBudget}
 	Read     = peer.Method{ID: 4, Name: "read", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
-	ReadPast = peer.Method{ID: 43, Name: "read_past", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readLinger}
+	ReadPast = peer.Method{ID: 43, Name: "read_past", Lane: peer.Reads, MaxRequest: read.MaxQuery, MaxReply: maxBatchReply, Linger: readPastLinger}
 )
 
 // What nodes tell each other. Gateways may Post too.
