@@ -38,6 +38,8 @@ type Follower struct {
 	// By then the verifier has learned the committee that the block may name. Each block is
 	// the successor of the last, unless Tail had fallen behind by many blocks, or by two epochs, and has jumped.
 	Block func(b *ledger.Block, sealedBy *committee.Committee)
+	// From, unless nil, is told which node has been first to bring a block, just before Block gets it.
+	From func(remote.Node)
 	// CaughtUp is called once, when Block has had a tip that was shown to be recent.
 	CaughtUp func()
 }
@@ -233,14 +235,14 @@ func (t *tail) take(ctx context.Context, from remote.Node, asked uint64, reply *
 		return false, err
 	}
 	err = Checking(ctx, from, t.verifier, func() error {
-		some, err := t.pass(reply)
+		some, err := t.pass(from, reply)
 		fresh = fresh || some
 		return err
 	})
 	return fresh, err
 }
 
-func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
+func (t *tail) pass(from remote.Node, reply *remote.BlocksReply) (fresh bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.farAhead = t.farAhead || reply.Tip > t.height+jumpDistance
@@ -267,6 +269,9 @@ func (t *tail) pass(reply *remote.BlocksReply) (fresh bool, err error) {
 		}
 		t.height, t.epoch, fresh = b.Header.Height, cmp.Or(b.Body.Next, sealedBy.Committee).Epoch, true
 		t.moved()
+		if t.From != nil {
+			t.From(from)
+		}
 		t.Block(wire.Clone(b), sealedBy.Committee)
 		t.noteCaughtUp()
 	}
