@@ -41,14 +41,17 @@ type controllerGrid struct {
 	setbacks    sync.Map     // client.Code to *atomic.Int64
 }
 
-// startGrid enrols so many members, starts every process, and waits until the ledger takes trades.
-func startGrid(t *testing.T, c *Cluster, members int) *controllerGrid {
+// startGrid enrols so many members and any others that are named, starts every process, and waits until the ledger takes trades.
+func startGrid(t *testing.T, c *Cluster, members int, others ...string) *controllerGrid {
 	seed, err := c.Seed()
 	must(t, err)
 	g := &controllerGrid{Cluster: c, keys: seed.Members(members)}
 	roster := &member.Roster{Ledger: c.Genesis.ID(), Number: 1}
 	for i, keys := range g.keys {
 		roster.Cards = append(roster.Cards, member.Card{Name: devnet.MemberName(i), Address: keys.Address()})
+	}
+	for _, name := range others {
+		roster.Cards = append(roster.Cards, member.Card{Name: name, Address: seed.Keys(name).Address()})
 	}
 	roster.Endorsements, err = c.Endorse(roster.Digest())
 	must(t, err)
