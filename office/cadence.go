@@ -27,6 +27,8 @@ const (
 // early once it has heard nothing for as long as its last few trades took. See journal/a-lost-site.md.
 type cadence struct {
 	from     time.Time                // before which there is no early ping; it outlasts the connection
+	routine  routine                  // of the connection's regular pings, or zero
+	heardAt  time.Time                // of the last trade or pong
 	live     bool                     // the stream has caught up, so trades come as they are saved
 	arrivals [cadenceTrades]time.Time // the oldest first
 	lull     time.Duration            // after which an early ping is due; zero if too few trades have come
@@ -45,18 +47,32 @@ func (c *cadence) note(frame officeapi.Message, now time.Time) {
 	default:
 		return
 	}
-	c.lull = 0
+	c.heardAt, c.lull = now, 0
 	if c.live && !c.arrivals[0].IsZero() && !now.Before(c.from) {
 		c.lull = max(now.Sub(c.arrivals[0]), leastLull)
 	}
 }
 
-// await waits until bytes arrive, and pings if the lull passes first. It fails if that ping has no answer
-// in time. It returns at once if there is no lull, or if the caller's own deadline would come sooner.
+// silence returns how much of maxSilence has passed, counted from the regular ping before the last trade or pong.
+func (c *cadence) silence() time.Duration {
+	return maxSilence - time.Until(c.routine.givesUp(c.heardAt))
+}
+
+// await waits until bytes arrive, and pings if the lull passes first. It fails if that ping or a regular one has no
+// answer in time. It returns at once while the stream is catching up, and leaves that to the caller's own deadline.
 func (c *cadence) await(conn net.Conn, in *bufio.Reader, deadline time.Time, ping func()) error {
-	due := time.Now().Add(c.lull)
-	if c.lull == 0 || due.Add(earlyPongTimeout).After(deadline) {
+	if !c.live {
 		return nil
+	}
+	now := time.Now()
+	if givesUp := c.routine.givesUp(now); !c.routine.first.IsZero() && givesUp.Before(deadline) {
+		deadline = givesUp
+	}
+	due := now.Add(c.lull)
+	if c.lull == 0 || due.Add(earlyPongTimeout).After(deadline) {
+		conn.SetReadDeadline(deadline)
+		_, err := in.Peek(1)
+		return err
 	}
 	conn.SetReadDeadline(due)
 	_, err := in.Peek(1)

@@ -60,7 +60,7 @@ type parting struct {
 	served   bool // the office had brought the watch up to date
 	advanced bool // it had given a trade
 
-	lull time.Duration // of its cadence, or zero
+	lull, silence time.Duration // of its cadence, or zero
 }
 
 // leave moves on to another office, if there is one. The caller waits a random part of the returned time before it dials.
@@ -88,7 +88,8 @@ func (f *failover) leave(p parting, spread time.Duration) (within time.Duration,
 		if errors.Is(p.err, errStale) {
 			return 0, nil // members learn that by their pings, which are spread already
 		}
-		if p.lull > 0 { // few members are busy, so they need not be spread as widely as all
+		spread = min(spread, max(maxSilence-p.silence, 0)) // see routine
+		if p.lull > 0 {                                    // few members are busy, so they need not be spread as widely as all
 			return min(spread, p.lull), nil
 		}
 		return spread, nil

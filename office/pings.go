@@ -80,14 +80,14 @@ func (d *deadlines) noteAsked(deadline int64) {
 
 // ping sends a connection's pings until the context ends. If one cannot be sent, the silence that follows ends the connection.
 // A deadline goes with a ping once it is due. Any earlier, the office would learn when the member's offers expire, and could do nothing yet.
-func (d *deadlines) ping(ctx context.Context, conn net.Conn, clock func() time.Time) {
+func (d *deadlines) ping(ctx context.Context, conn net.Conn, regular routine, clock func() time.Time) {
 	last := time.Now()
 	d.noteAsked(0) // this office has been asked for none
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		deadline, unasked := d.first()
-		wait, untilDue := officeapi.PingEvery-time.Since(last), time.UnixMilli(deadline).Sub(clock())
+		wait, untilDue := time.Until(regular.after(last)), time.UnixMilli(deadline).Sub(clock())
 		if unasked {
 			wait = min(wait, max(untilDue, minPingGap-time.Since(last)))
 		}

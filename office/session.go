@@ -93,12 +93,13 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 
 	frames := make(chan officeapi.Message, maxUnverified)
 	var readErr error
-	pace := cadence{from: s.watch.earlyFrom}
+	regular := newRoutine(spreadOf(s.watch.client.member.Ledger().Roster().Members()))
+	pace := cadence{from: s.watch.earlyFrom, routine: regular}
 	tasks.Go(func() {
 		defer close(frames)
 		readErr = receive(connected, conn, frames, &pace, s.watch.deadlines.pingSoon)
 	})
-	tasks.Go(func() { s.watch.deadlines.ping(connected, conn, s.now) })
+	tasks.Go(func() { s.watch.deadlines.ping(connected, conn, regular, s.now) })
 	for first := range frames {
 		burst := []officeapi.Message{first}
 		for range len(frames) {
@@ -109,7 +110,7 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 			return s.err == errStopped
 		}
 	}
-	s.err, s.lull, s.watch.earlyFrom = readErr, pace.lull, pace.from
+	s.err, s.lull, s.silence, s.watch.earlyFrom = readErr, pace.lull, pace.silence(), pace.from
 	return false
 }
 

@@ -130,7 +130,7 @@ func TestAPingCarriesADeadlineOnlyOnceItIsDue(t *testing.T) {
 		for _, ms := range []time.Duration{45_000, 40_200, 40_000, 40_000} {
 			d.add(began.Add(ms * time.Millisecond))
 		}
-		go d.ping(ctx, member, time.Now)
+		go d.ping(ctx, member, routine{began.Add(officeapi.PingEvery)}, time.Now)
 		var got []string
 		for len(got) < 6 {
 			frame, err := officeapi.ReadFromMember(office)
@@ -143,7 +143,7 @@ func TestAPingCarriesADeadlineOnlyOnceItIsDue(t *testing.T) {
 				d.pass(wish)
 			}
 		}
-		if want := []string{"30s 0s", "40s 40s", "41s 40.2s", "45s 45s", "1m15s 45s", "1m45s 0s"}; !slices.Equal(got, want) {
+		if want := []string{"30s 0s", "40s 40s", "41s 40.2s", "45s 45s", "1m0s 45s", "1m30s 0s"}; !slices.Equal(got, want) {
 			t.Errorf("the pings are %q, not %q", got, want)
 		}
 	})

@@ -23,6 +23,8 @@ export interface Parting {
   served: boolean;
   /** It had given a trade. */
   advanced: boolean;
+  /** How much longer the watch would have taken to find out by its own pings, which are spread already. */
+  spareMs?: number;
 }
 
 /** How many watchers of the whole roster dial again in a second, when their offices have failed at one instant. */
@@ -73,7 +75,7 @@ export class Rotation {
   }
 
   /** Moves on, and returns how long to wait before the next dial. It throws once every office has given a lasting error. */
-  leave({ error, served, advanced }: Parting, spreadMs: number): number {
+  leave({ error, served, advanced, spareMs = Infinity }: Parting, spreadMs: number): number {
     const [left, ...others] = this.#order;
     if (advanced) this.#lasting.clear();
     this.#lasting.delete(left);
@@ -89,6 +91,6 @@ export class Rotation {
       return asked;
     }
     [this.#untried, this.#rounds] = [others.length, served ? 0 : Math.min(this.#rounds + 1, 5)];
-    return Math.max(asked, Math.random() * Math.min(spreadMs << this.#rounds, MAX_SPREAD_MS));
+    return Math.max(asked, Math.random() * Math.min(spreadMs << this.#rounds, MAX_SPREAD_MS, served ? spareMs : Infinity));
   }
 }

@@ -2,12 +2,12 @@
 
 import { Currency, FULL_BURST } from "./currency.js";
 import { type Deadline, deadlineOf } from "./deadline.js";
-import type { Expected } from "./expected.js";
+import { type Expected, Routine } from "./expected.js";
 import { Frames, PING_EVERY_MS, PONG_TIMEOUT_MS, STANDING_PROTOCOL, WATCH_PROTOCOL } from "./frames.js";
 import type { DealStanding, Frame, Loss, Pong, Pushed } from "./frames.js";
 import type { Headers } from "./headers.js";
 import type { Keys } from "./keys.js";
-import type { Office } from "./offices.js";
+import { type Office, spreadOf } from "./offices.js";
 import { type Pipe, webSocket } from "./pipe.js";
 import { type Accepted, type Item, itemOf, type Progress } from "./progress.js";
 import type { Proofs } from "./proofs.js";
@@ -53,6 +53,8 @@ export interface Burst {
 
 export class Session {
   currency = new Currency(Infinity);
+  /** When the office will have left a regular ping unanswered, if it says no more. */
+  givesUpAt = Infinity;
   /** Of the next record. */
   #standing?: DealStanding;
   /** The office's, as it last sent them, unless it is of a release that sends none. */
@@ -77,10 +79,12 @@ export class Session {
     let stopPings = () => {};
     try {
       const frames = await this.#open(pipe);
-      stopPings = expected.keepAsking((timeMs) => frames.ping(timeMs));
+      const routine = new Routine(spreadOf(this.member.rosters.roster?.size ?? 0));
+      stopPings = expected.keepAsking(routine, (timeMs) => frames.ping(timeMs));
       for (;;) {
         const burst: Burst = { items: [], gap: [] };
         const failure = await this.#fill(burst, frames).catch((err: Error) => err);
+        if (burst.pong || burst.items.length > 0) this.givesUpAt = routine.after(performance.now()) + PONG_TIMEOUT_MS;
         const wasCurrent = this.currency.current;
         const intake = { frames: burst.frames ?? 0, pong: burst.pong, position: this.watch.progress.position, waiting: frames.ready };
         const tradesAt = burst.items.length > 0 ? performance.now() : undefined;

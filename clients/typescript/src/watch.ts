@@ -132,7 +132,7 @@ export class Watch implements AsyncIterable<News> {
       return { error: behind(), served, advanced };
     } catch (err) {
       const error = err instanceof SealedError ? err : new SealedError("unavailable", `the office does not answer (${err})`);
-      return { error, served, advanced };
+      return { error, served, advanced, spareMs: Math.max(0, session.givesUpAt - performance.now()) };
     }
   }
 

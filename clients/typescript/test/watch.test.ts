@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Currency, FULL_BURST, type Intake } from "../src/currency.js";
 import { Frames } from "../src/frames.js";
+import { Routine } from "../src/expected.js";
 import { Rotation } from "../src/offices.js";
 import { webSocket } from "../src/pipe.js";
 import { Accepted, type Item, linked, Progress } from "../src/progress.js";
@@ -76,6 +77,19 @@ test("offices that all fail are dialled less and less often", (t) => {
   const parting = { error: new SealedError("unavailable", "down"), served: false, advanced: false };
   const waits = Array.from({ length: 12 }, () => rotation.leave(parting, 1000));
   assert.deepEqual(waits, [0, 2000, 0, 4000, 0, 8000, 0, 16_000, 0, 30_000, 0, 30_000]);
+});
+
+test("members that find a silent office by their own pings are spread, and wait no longer", (t) => {
+  const lot = t.mock.method(Math, "random", () => 1);
+  const rotation = new Rotation([{ address: "a" }, { address: "b" }], "ann");
+  const parting = { error: new SealedError("unavailable", "down"), served: true, advanced: false };
+  const waits = [0, 12_000, 40_000].map((spareMs) => rotation.leave({ ...parting, spareMs }, 30_000));
+  assert.deepEqual(waits, [0, 12_000, 30_000]);
+
+  t.mock.method(performance, "now", () => 0);
+  lot.mock.mockImplementation(() => 0.75);
+  const routine = new Routine(30_000);
+  assert.deepEqual([0, 7499, 7500, 100_000].map(routine.after, routine), [7500, 7500, 37_500, 127_500]);
 });
 
 test("half an adjustment is pending until a later item has it in force", () => {
