@@ -20,8 +20,6 @@ import (
 const (
 	// pruneEvery is how often the files of expired proofs are removed.
 	pruneEvery = 10 * time.Second
-	// maxReserve bounds the twentieth of a disk that proofs leave free. It takes a minute of 20,000 trades a second.
-	maxReserve = 4 << 30
 	// mendPause is the wait after a failure to mend, such as a full disk, so that the ledger is not read in vain again and again.
 	mendPause = 10 * time.Second
 	// mendSilence is how long a mending may get no trade, as from an archive that is down, before other files have their turn.
@@ -41,16 +39,18 @@ const (
 // a full disk or a lost folder, and when the books are an earlier build's. That is done for a whole file at a time, and never
 // for one member, or the dealers would see which trades are that member's.
 type keeper struct {
-	books     *Books
-	files     *proofs.Writer
-	disk      disk.FS // that says how much room dir has
-	dir       string
-	keep      time.Duration
-	tips      *tips // whose time says what has expired, so that a wrong clock here removes nothing
-	source    RangeSource
-	log       *slog.Logger
-	crowdedMs atomic.Int64 // earlier proofs have expired early, for want of room
-	woken     chan struct{}
+	books      *Books
+	files      *proofs.Writer
+	disk       disk.FS // that says how much room dir has
+	dir        string
+	keep       time.Duration
+	tips       *tips // whose time says what has expired, so that a wrong clock here removes nothing
+	source     RangeSource
+	log        *slog.Logger
+	crowdedMs  atomic.Int64  // earlier proofs have expired early, for want of room
+	crowdedOut atomic.Uint64 // the position that set crowdedMs
+	storing    sync.Mutex    // held from a look at the room until it is used or made
+	woken      chan struct{}
 
 	// retryFrom is when the ledger may be asked again for the proofs of a file that it could not give. Only run uses it.
 	retryFrom map[proofs.Segment]time.Time
@@ -73,7 +73,7 @@ func (k *keeper) put(trades []*client.Trade) {
 			items = append(items, proofs.Item{Position: t.Position, ID: t.ID, Proof: t.Proof})
 		}
 	}
-	err := k.files.Put(items)
+	err := k.store(context.Background(), items)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err != nil && !k.failing {
@@ -142,9 +142,11 @@ func (k *keeper) prune(ctx context.Context, atStart bool) error {
 	first, last := proofs.SegmentOf(expired+1), proofs.SegmentOf(position)
 	for _, segment := range held {
 		if segment < first {
-			err = k.files.Drop(segment)
+			err = k.drop(segment)
 		} else if segment < last && k.crowded() {
-			err = k.expireEarly(ctx, segment)
+			k.storing.Lock()
+			err = k.dropEarly(ctx, segment)
+			k.storing.Unlock()
 		} else {
 			break
 		}
@@ -158,28 +160,6 @@ func (k *keeper) prune(ctx context.Context, atStart bool) error {
 		}
 	}
 	return nil
-}
-
-// crowded reports whether the disk is nearly full. The database may be on it too, and billing matters more than old proofs.
-func (k *keeper) crowded() bool {
-	usage, err := k.disk.GetDiskUsage(k.dir)
-	return err == nil && usage.AvailBytes < min(usage.TotalBytes/20, maxReserve)
-}
-
-// expireEarly gives up the proofs of a segment that the books have passed, and of all before it.
-func (k *keeper) expireEarly(ctx context.Context, segment proofs.Segment) error {
-	err := k.books.read(ctx, func(v *view) error {
-		last, err := v.tradesAt(int64(segment.Last()))
-		if err == nil {
-			k.crowdedMs.Store(max(k.crowdedMs.Load(), last[0].timeMs+1))
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	k.log.Warn("the disk of the proofs is nearly full, so the oldest expire early; make room, or lower proof_days", "through", segment.Last())
-	return k.files.Drop(segment)
 }
 
 // suspects returns the segments from first to last that a start checks: the last few, those with no file, and
@@ -249,20 +229,20 @@ func (k *keeper) fetch(ctx context.Context, missing []uint64, marking bool) erro
 	var items []proofs.Item
 	for t, err := range k.source.SettleRange(ctx, client.Range{From: first, To: last, Proofs: true}) {
 		if err != nil {
-			return errors.Join(err, k.files.Put(items))
+			return errors.Join(err, k.store(context.WithoutCancel(ctx), items))
 		}
 		watchdog.Reset(mendSilence)
 		if _, lacked := slices.BinarySearch(missing, t.Position); lacked && (marking || t.Proof != nil) {
 			items = append(items, proofs.Item{Position: t.Position, ID: t.ID, Proof: t.Proof})
 		}
 		if len(items) == maxPut {
-			if err := k.files.Put(items); err != nil {
+			if err := k.store(ctx, items); err != nil || last <= k.crowdedOut.Load() {
 				return err
 			}
 			items = items[:0]
 		}
 	}
-	return k.files.Put(items)
+	return k.store(ctx, items)
 }
 
 // missing returns, in order, the positions of a segment whose proofs should be in its file and are not, and those that it has as unprovable.
