@@ -35,7 +35,9 @@ func hear(t *testing.T, pace *cadence, live bool, gaps []time.Duration, idle tim
 				push(&officeapi.Record{})
 			}
 		}()
-		receive(ctx, member, make(chan officeapi.Message, 10*len(gaps)), pace, func() {
+		frames := newQueue()
+		frames.frames = make(chan officeapi.Message, 10*len(gaps))
+		receive(ctx, member, frames, pace, func() {
 			if time.Now().Before(diesAt) {
 				pings++
 				go push(pong)

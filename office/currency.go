@@ -40,6 +40,7 @@ type currency struct {
 // An intake is what a session knows once it has verified a burst of frames.
 type intake struct {
 	frames   int
+	full     bool            // they had filled the queue by their bytes
 	pong     *officeapi.Pong // the burst's last, or nil
 	position uint64          // that the watch has reached
 	waiting  bool            // further frames have come
@@ -55,7 +56,7 @@ func (c *currency) take(in intake) (ping bool) {
 		c.live = in.pong.TimeMs != 0
 	}
 	switch {
-	case in.frames >= maxUnverified, c.backlog == noBacklog && suspect:
+	case in.frames >= maxUnverified, in.full, c.backlog == noBacklog && suspect:
 		c.backlog = overrun
 	case c.backlog == probing && in.pong != nil && c.live:
 		c.backlog = noBacklog

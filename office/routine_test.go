@@ -43,7 +43,7 @@ func redial(ctx context.Context, lostAt time.Time, how string) time.Time {
 	regular := newRoutine(maxSpread)
 	go new(deadlines).ping(ctx, member, regular, time.Now)
 	pace := cadence{routine: regular}
-	err := receive(ctx, member, make(chan officeapi.Message, 10), &pace, nil)
+	err := receive(ctx, member, newQueue(), &pace, nil)
 	within, _ := newFailover(2).leave(parting{err: err, served: true, silence: pace.silence()}, maxSpread)
 	return time.Now().Add(random.Duration(within + 1))
 }

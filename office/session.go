@@ -27,8 +27,6 @@ const (
 	maxStale = 12 * time.Second
 	// keyLife is the longest that a watch goes by one proof of the office's key.
 	keyLife = time.Hour
-	// maxUnverified bounds the frames that wait to be verified, and so the items of one News.
-	maxUnverified = 256
 )
 
 // errStopped ends a session whose caller wants no more news.
@@ -91,21 +89,17 @@ func (s *session) run(ctx context.Context, yield func(*News) bool) (stopped bool
 	defer hangUp()
 	context.AfterFunc(connected, func() { conn.NetConn().Close() }) // the TLS layer's own Close could wait on a dead peer
 
-	frames := make(chan officeapi.Message, maxUnverified)
+	frames := newQueue()
 	var readErr error
 	regular := newRoutine(spreadOf(s.watch.client.member.Ledger().Roster().Members()))
 	pace := cadence{from: s.watch.earlyFrom, routine: regular}
 	tasks.Go(func() {
-		defer close(frames)
+		defer frames.close()
 		readErr = receive(connected, conn, frames, &pace, s.watch.deadlines.pingSoon)
 	})
 	tasks.Go(func() { s.watch.deadlines.ping(connected, conn, regular, s.now) })
-	for first := range frames {
-		burst := []officeapi.Message{first}
-		for range len(frames) {
-			burst = append(burst, <-frames)
-		}
-		s.err = s.take(ctx, burst, func() bool { return len(frames) > 0 }, yield)
+	for burst, full := range frames.bursts {
+		s.err = s.take(ctx, burst, full, frames.waiting, yield)
 		if s.err != nil {
 			return s.err == errStopped
 		}
@@ -194,7 +188,7 @@ func send(conn net.Conn, m officeapi.Message) error {
 
 // receive reads frames until the connection fails, or has brought nothing that moves the watch on for too long.
 // The time that a slow caller holds it up does not count.
-func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message, pace *cadence, ping func()) error {
+func receive(ctx context.Context, conn net.Conn, frames *queue, pace *cadence, ping func()) error {
 	in := bufio.NewReaderSize(conn, 512) // the TLS layer holds a whole record already
 	for left := officeapi.PongTimeout; ; {
 		deadline := time.Now().Add(left)
@@ -217,17 +211,15 @@ func receive(ctx context.Context, conn net.Conn, frames chan<- officeapi.Message
 		default:
 			left = maxSilence
 		}
-		select {
-		case frames <- frame:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := frames.put(ctx, frame); err != nil {
+			return err
 		}
 	}
 }
 
 // take verifies a burst of frames, and gives one News for all that was sound before any error.
-// waiting reports whether further frames have come.
-func (s *session) take(ctx context.Context, burst []officeapi.Message, waiting func() bool, yield func(*News) bool) (err error) {
+// Full says that their bytes had filled the queue, and waiting reports whether further frames have come.
+func (s *session) take(ctx context.Context, burst []officeapi.Message, full bool, waiting func() bool, yield func(*News) bool) (err error) {
 	if err := s.checkKeys(ctx); err != nil {
 		return err
 	}
@@ -242,7 +234,7 @@ func (s *session) take(ctx context.Context, burst []officeapi.Message, waiting f
 		err = s.verify(ctx)
 	}
 	position, wasCurrent := s.watch.progress.position, s.currency.current
-	in := intake{frames: len(burst), pong: pong, position: position, waiting: waiting()}
+	in := intake{frames: len(burst), full: full, pong: pong, position: position, waiting: waiting()}
 	if len(s.items) > 0 {
 		in.tradesAt = time.Now()
 	}

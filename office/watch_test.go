@@ -112,7 +112,7 @@ func TestTheSlowestFailoverTakesUnder75Seconds(t *testing.T) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		err := receive(ctx, member, make(chan officeapi.Message, 100), new(cadence), nil)
+		err := receive(ctx, member, newQueue(), new(cadence), nil)
 		took := time.Since(began)
 		if !errors.Is(err, client.ErrUnavailable) || took <= officeapi.PingEvery || took+spreadOf(10_000_000) > 70*time.Second {
 			t.Errorf("a silent office gives %v after %v", err, took)

@@ -49,8 +49,30 @@ func (*Refusal) kind() kind   { return kindRefusal }
 const (
 	headerBytes    = 5
 	maxMemberBytes = 64
-	maxOfficeBytes = 128 << 10
 )
+
+// MaxFrameBytes bounds the message of an office's frame.
+const MaxFrameBytes = 128 << 10
+
+// Bulk returns the bytes of a message's proof, beside which the rest of it is small.
+func Bulk(m Message) int64 {
+	var proof []byte
+	switch m := m.(type) {
+	case *Record:
+		proof = m.Proof
+	case *Amended:
+		proof = m.Proof
+	case *Block:
+		proof = m.Shared
+	case *Batch:
+		proof = m.Shared
+	case *Step:
+		proof = m.Encoded
+	case *Committee:
+		proof = m.Proven
+	}
+	return int64(len(proof))
+}
 
 // AppendFrame appends the frame of a message.
 func AppendFrame(buf []byte, m Message) []byte {
@@ -75,7 +97,7 @@ func ReadFromMember(r io.Reader) (Message, error) {
 
 // ReadFromOffice is ReadFromMember for the other direction. The message shares no memory with any other.
 func ReadFromOffice(r io.Reader) (Message, error) {
-	return readFrame(r, maxOfficeBytes, func(k kind) Message {
+	return readFrame(r, MaxFrameBytes, func(k kind) Message {
 		switch k {
 		case kindPong:
 			return new(Pong)
