@@ -29,7 +29,7 @@ var errNoSpares = code.Unavailable.Errorf("the other dealers have not supplied t
 type covers struct {
 	searching *slots
 	running   singleflight.Group // by batch
-	relayed   sync.Map           // by batch, the spares that its gateway sent, until they are on disk
+	relayed   sync.Map           // by batch, the spares that its gateway sent and then those that were fetched, until they are on disk
 
 	// searched holds the batches of this epoch whose searches have succeeded, whether or not the spares could be kept.
 	searched sync.Map
@@ -79,14 +79,13 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 		}
 		defer t.running.End()
 		spares := d.Cover.Spares
-		if len(spares) > 0 {
-			dl.covers.relayed.Store(id, spares)
-			defer dl.covers.relayed.Delete(id)
-			dl.arrived.Raise()
-		}
+		defer dl.arrived.Raise() // for those who ask for more than came
+		defer dl.covers.relayed.Delete(id)
+		dl.offerSpares(id, spares)
 		searches := dl.covers.needsSearch(id, d)
 		if searches {
 			spares, err = t.gatherSpares(ctx, id, d)
+			dl.offerSpares(id, spares)
 		}
 		dl.keepSpares(t.committee.Round, d.Manifest.Gateway, id, spares)
 		if searches && err == nil { // not before the sync, or a repeat would be acknowledged too soon
@@ -124,6 +123,6 @@ func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery)
 			spares = append(spares, column)
 		}
 	}
-	fetched, err := t.runSearch(dl.covers.newSearch(d, held), id, &d.Manifest)
+	fetched, err := t.searchOrGather(dl.covers.newSearch(d, held), id, &d.Manifest)
 	return append(spares, fetched...), err
 }

@@ -19,19 +19,26 @@
 //   - Up to ⌊(3f + 1)/4⌋, and under f: 16 of 64. The gateway sends: Each of their columns to a relay, and then to a
 //     second, up to t in all. Relays are the first signers that get deliveries. Each dealer fetches: Each of those
 //     columns from one relay.
-//   - Up to n − q: 21 of 64. The gateway sends: No spares. Each dealer fetches: The own columns of the
-//     first f signers.
+//   - Up to n − q: 21 of 64. The gateway sends: One column to each gatherer, if f is 8 or more. Those are a sixth
+//     of the signers: at each site, the first of those that owe the gateway the fewest answers. Each dealer fetches:
+//     f columns from one gatherer, of its own site if that has any. A gatherer, or a dealer that is named none,
+//     fetches the own columns of the first f signers.
 //   - More, or the batch made no first trip. The gateway sends: f spares to every dealer. Each dealer fetches:
 //     Nothing.
 //
 // A dealer asks with the method spare, which names a batch and a seat and is answered only to sitting dealers. If
-// all relays of some column fail, it turns to the signers.
+// all relays of some column fail, it turns to the signers. It asks a gatherer with the method gathered. If too few
+// signers are within reach, it asks those that are in the same way, one after another and for 4 s each.
 //
-//   - It makes no request twice, so a batch costs it at most one column from each signer and one from each relay.
-//     It keeps what it got, even if the gateway gives up, and a repeated delivery fetches none of that again. Once
+//   - It makes no request twice, so a batch costs it at most one column from each signer and one from each relay,
+//     beside what is gathered. It keeps what it got, even if the gateway gives up, and a repeated delivery fetches none of that again. Once
 //     a search has succeeded, that batch causes no other, even if the spares were dropped.
-//   - A request that fails is replaced at once. A request is overdue after 100 ms and twice the first trip, or 2 s
-//     at most. It is then replaced only from a budget of 512 KiB a second, with a burst of 8 MiB.
+//   - A request that fails is replaced at once. A request is overdue after 100 ms, twice the first trip and twice
+//     what the dealer itself lately took to unseal a batch, or 2 s at most. It is then replaced only from a budget of
+//     512 KiB a second, with a burst of 8 MiB.
+//   - A gatherer has twice as long. If it fails, the call is withdrawn and the dealer turns to the signers. It passes
+//     that gatherer over for 30 s, which doubles with each failure in a row up to 16 minutes. It asks no other for
+//     as long as 512 KiB a second take to pay for the columns, which may have been on their way.
 //   - A source has failed if it gave an error or a wrong column, or was overdue while another answered in a third
 //     of the time. Signers that failed last are asked last. The last f relays to fail are passed over for 30 s.
 //   - The budget and the failures are kept for each gateway apart, and a gateway has at most eight searches at

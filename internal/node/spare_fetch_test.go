@@ -108,3 +108,38 @@ func TestARepeatedDeliveryFetchesNothingThoughTheSparesWereDropped(t *testing.T)
 		}
 	})
 }
+
+// Eight seats of 25 are away, so each of the others needs eight spares. The first three of those are the gatherers, and two may lie.
+func TestDealersGetSparesFromGatherersAndPastThem(t *testing.T) {
+	const away, dealers, gatherers = 8, 17, 3
+	inMesh(t, away+dealers, func(w *mesh) {
+		next, present := w.batches(3, 100), w.Genesis.Size().All()>>away<<away
+		for _, kind := range []liar.Name{"", "forger", "dripper"} {
+			w.process(away).Wear(kind)
+			w.process(away + 1).Wear(kind)
+			b := next()
+			trip, began := w.firstTrip(b, present), time.Now()
+			var deliveries sync.WaitGroup
+			for seat := range present.Each() {
+				deliveries.Go(func() {
+					_, err := w.at(seat).Deliver(w.ctx, b.Deliveries([]int{seat}, trip)[0].Short())
+					if err != nil || time.Since(began) > time.Second {
+						w.t.Errorf("beside %q, seat %d took %v: %v", kind, seat, time.Since(began), err)
+					}
+					if seat >= away+2 && !w.supplies(seat, seat%away, b) {
+						w.t.Errorf("beside %q, seat %d acknowledged and has no column for seat %d", kind, seat, seat%away)
+					}
+				})
+			}
+			deliveries.Wait()
+			single := 0
+			for seat := range present.Each() {
+				single += int(w.end(seat).sparesAsked.Swap(0))
+			}
+			if kind == "" && single > gatherers*away {
+				w.t.Errorf("dealers asked for %d columns singly", single)
+			}
+			time.Sleep(time.Minute) // until those that failed are asked again
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/base/quorum"
+	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/peer"
 	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/protocol/batch"
@@ -21,6 +22,15 @@ const (
 	// relayWait is how long a relay that is asked for a spare waits for the delivery that brings it.
 	relayWait = 10 * time.Second
 )
+
+// noteLag is for a gateway's batch that has been unsealed, having come at some time.
+func (c *covers) noteLag(gateway sign.PublicKey, came time.Time) {
+	c.with(func(now time.Time) {
+		if sources := c.sources[gateway]; sources != nil {
+			sources.NoteLag(now.Sub(came))
+		}
+	})
+}
 
 // runSearch makes the requests of a search, and returns the columns that they brought.
 func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (fetched []batch.Column, err error) {

@@ -45,6 +45,7 @@ type sim struct {
 	listed            map[batch.ID]bool
 	unsealed, callUps int
 	shares            [quorum.MaxSeats]int // that each seat was sent
+	relayed           [quorum.MaxSeats]int // batches for which each seat was a relay
 	spares            int                  // columns in the deliveries that followed a first trip
 	arrivals          map[int]time.Time
 	waits             []time.Duration // of the trades that were ordered
@@ -123,6 +124,9 @@ func (s *sim) step() {
 			s.t.Errorf("a cover has the wrong signatures of seats %b", wrong)
 		}
 		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Trip.Signed), s.Scope.Size.Faulty())
+		for _, r := range c.Trip.Relays {
+			s.relayed[r.From]++
+		}
 		s.deliver(c.Batch.ID, c.Seats)
 	}
 	for _, encoded := range out.Offers {

@@ -157,3 +157,22 @@ func TestTheFirstTripDoesNotWaitForSeatsThatAreAlwaysTooLate(t *testing.T) {
 		t.Errorf("trades took %v, against %v in calm; after the recovery a dealer needed %d spares", wait, calm, spares)
 	}
 }
+
+// Beside 21 dead dealers, one signs before all the others, but is so short of CPU that it acknowledges long after them.
+func TestADealerThatIsBehindWithItsAcksGathersForNobody(t *testing.T) {
+	const ms, laggard, batches = time.Millisecond, 21, 20
+	s := newSim(t, sharetest.New(t, 64), 1)
+	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(seat) * ms / 4, seat >= laggard }
+	s.answer = func(seat int) (time.Duration, bool) {
+		if seat == laggard {
+			return 300 * ms, true
+		}
+		return 20 * ms, seat > laggard
+	}
+	s.load(signingRate, batches*batch.ShortestBeat)
+	s.run()
+	if len(s.waits) != s.trades || s.relayed[laggard] > 2 || s.relayed[laggard+1] < len(s.batches)/2 {
+		t.Errorf("%d of %d trades were saved. Of %d batches it gathered for %d, and the next signer for %d",
+			len(s.waits), s.trades, len(s.batches), s.relayed[laggard], s.relayed[laggard+1])
+	}
+}

@@ -34,7 +34,7 @@ func (f forger) serve(_ context.Context, r request) ([]byte, error) {
 		return edit(f.honest, r, func(m *batch.Manifest) bool { return flip(m.Commitments) })
 	case remote.Columns:
 		return edit(f.honest, r, func(l *remote.ColumnList) bool { return len(*l) > 0 && flip((*l)[0].Pieces) })
-	case remote.Committee, remote.CommitteePiece, remote.Spare, remote.Certificates:
+	case remote.Committee, remote.CommitteePiece, remote.Spare, remote.Gathered, remote.Certificates:
 		reply, err := r.truth()
 		if err != nil {
 			return nil, err
@@ -250,7 +250,7 @@ func (d dripper) serve(ctx context.Context, r request) ([]byte, error) {
 			}
 			return true
 		})
-	case remote.Columns, remote.Spare, remote.Certificates, remote.Repair, remote.Manifest, remote.Read, remote.ReadPast, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
+	case remote.Columns, remote.Spare, remote.Gathered, remote.Certificates, remote.Repair, remote.Manifest, remote.Read, remote.ReadPast, remote.ReadList, remote.Lookup, remote.Deny, remote.Tip, remote.Registry, remote.Block:
 		d.lied()
 		<-ctx.Done()
 		return nil, ctx.Err()

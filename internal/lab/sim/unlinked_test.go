@@ -56,3 +56,22 @@ func TestSavingGoesOnThoughEveryHonestDealerLacksALink(t *testing.T) {
 		batch.Wait()
 	})
 }
+
+// Two of seven dealers are dead, so a large batch needs two spares at each of the others. One of those has a link to only one.
+func TestALargeTradeIsSavedThoughADealerHasOneLink(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{Seats: 7}, func(t *testing.T, c *Cluster) {
+		r, nodes := newHandoverRig(t, c), c.Nodes()
+		nodes[5].Crash()
+		nodes[6].Crash()
+		lost := []netip.Addr{nodes[1].IP, nodes[2].IP, nodes[3].IP}
+		c.Network.Cut(func(from, to netip.Addr) bool {
+			return from == nodes[0].IP && slices.Contains(lost, to) || to == nodes[0].IP && slices.Contains(lost, from)
+		})
+		must(t, r.save(30*time.Second))
+		for range 3 {
+			_, err := r.member.WithTimeout(30*time.Second).Submit(t.Context(), r.member.Address(), make([]byte, 40_000))
+			must(t, err)
+		}
+	})
+}

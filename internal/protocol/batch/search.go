@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A request for a spare is overdue after leastPatience and twice the batch's first trip. So the
+	// A request for a spare is overdue after leastPatience and twice the batch's first trip and the dealer's own lag. So the
 	// wait grows when links, disks or processors are slow for everyone.
 	leastPatience = 100 * time.Millisecond
 	maxPatience   = 2 * time.Second
@@ -28,13 +28,22 @@ const (
 // Sources is what a dealer remembers between its searches for one gateway's batches. Each gateway has
 // its own, because a lying one can make honest relays fail. Neither it nor its searches are safe for concurrent use.
 type Sources struct {
+	// Near has the seats of the dealer's own site, whose relays it asks first.
+	Near quorum.Seats
+
 	failed      [quorum.MaxSeats]time.Time // when each seat last failed to give its own column
 	relayFailed [quorum.MaxSeats]time.Time // and another seat's
 	hedges      *rate.Limiter
+	gatherers   gatherers
+	lag         time.Duration // what the dealer itself takes to unseal a batch, smoothed
 }
 
 // NewSources returns sources of which none has failed.
 func NewSources() *Sources { return &Sources{hedges: rate.NewLimiter(hedgeRate, hedgeBurst)} }
+
+// NoteLag takes how long a batch has waited for the dealer's own processor, and had it. While that is long, answers are late
+// because the dealer is slow to read them. A hedge would only add to its work, and its ack waits for the unsealing anyway.
+func (s *Sources) NoteLag(took time.Duration) { s.lag += (took - s.lag) / 4 }
 
 // distrusts reports whether a relay has failed lately. Only the last f to fail count, since no more can be liars.
 func (s *Sources) distrusts(relay int, n quorum.Size, now time.Time) bool {
@@ -76,6 +85,10 @@ type Search struct {
 	relays         []Request // not made yet, the best first
 	signers        []Request // likewise
 	open           []openRequest
+
+	seat      int
+	signed    quorum.Seats
+	gatherers []int // the best first
 }
 
 type openRequest struct {
@@ -88,8 +101,9 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 	n, seat := d.Manifest.Size(), d.Column.Seat
 	search := &Search{
 		sources: s, size: n, cost: max(d.Manifest.ColumnSize(), leastHedge),
-		patience: min(leastPatience+2*time.Duration(d.Cover.TripMs)*time.Millisecond, maxPatience),
+		patience: min(leastPatience+2*(time.Duration(d.Cover.TripMs)*time.Millisecond+s.lag), maxPatience),
 		unsigned: d.Cover.unsigned(n, seat), held: held,
+		seat: seat, signed: signers(d.Cover.Signed), gatherers: s.gatherersOf(d),
 	}
 	for _, r := range d.Cover.Relays {
 		if r.From != seat && !s.distrusts(r.From, n, now) {
