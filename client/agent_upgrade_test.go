@@ -94,6 +94,34 @@ func TestAnAgentSavesWhatAnEarlierBuildQueuedUnderAnOddKey(t *testing.T) {
 	}
 }
 
+func TestWhatAnEarlierBuildQueuedUnderATimeToComeWaitsForIt(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile := g.install(1)
+	keyIn := func(wait time.Duration) string {
+		return "at:" + time.Now().Add(client.KeyLead+wait).UTC().Format(time.RFC3339) + "/a"
+	}
+	soon, later := keyIn(2*time.Second), keyIn(24*time.Hour)
+	g.queueAsEarlierBuild(profile, later, nil)
+	g.queueAsEarlierBuild(profile, soon, nil)
+	call := g.serveAgent(profile)
+	time.Sleep(2 * time.Second)
+	g.Trade(1, 100) // this ledger's time moves only with a block
+	if status := call("POST /v1/trades?to=bob&wait=300", soon, body, nil); status != 200 {
+		t.Fatalf("a repeat gets %d", status)
+	}
+	var listed agent.Outbox
+	call("GET /v1/outbox", "", nil, &listed)
+	if len(listed.Entries) != 1 || listed.Entries[0].State != "queued" || g.trades() != 2 {
+		t.Errorf("the ledger has %d trades, and the outbox %+v", g.trades(), listed.Entries)
+	}
+	for key, want := range map[string]int{later: 202, later + "b": 422} {
+		if status := call("POST /v1/trades?to=bob&wait=300", key, body, nil); status != want {
+			t.Errorf("the key %q gets %d", key, status)
+		}
+	}
+}
+
 func TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved(t *testing.T) {
 	t.Parallel()
 	g := newEarlierGrid(t)

@@ -30,12 +30,14 @@ type entry struct {
 	Watched    bool     `json:"watched,omitempty"`
 	Withdrawal bool     `json:"withdrawal,omitempty"` // it has no body, and is to end its key
 	Failure    *Failure `json:"failure,omitempty"`    // it has no body, and is not sent
+	Imported   bool     `json:"imported,omitempty"`   // an earlier build took it, whose keys had no time
 
 	key        string
 	record     queue.Record
 	body       []byte
 	unreadable bool // not even its key is known
 	bodyLost   bool // its body fails its checksum
+	early      bool // see Queued
 }
 
 // serves reports whether the entry's body may be sent between two parties. Nil stands for any.
@@ -91,6 +93,7 @@ func (o *Outbox) decode(r queue.Record) *entry {
 			"a record in %s fails its checksum, and its key cannot be read; repeat each order that has no receipt, under its own key", o.where)}}
 	}
 	e.key, e.record = r.Key, r
+	e.early = e.Imported && !e.Withdrawal && errors.Is(o.checkKey(e.key), code.TooEarly)
 	return e
 }
 

@@ -40,6 +40,7 @@ type Queued struct {
 	QueuedAt   time.Time
 	Withdrawal bool     // the order has been replaced by the withdrawal of its key
 	Failure    *Failure // nil while it waits for the ledger
+	Early      bool     // an earlier build took it under a key that reads as a time to come, so it cannot be sent until then
 }
 
 // A Failure is why an entry is not sent any more.
@@ -52,7 +53,7 @@ type Failure struct {
 func (f *Failure) err() error { return f.Code.Errorf("%s", f.Message) }
 
 func (e *entry) describe() Queued {
-	return Queued{Serial: e.record.ID, Key: e.key, To: e.To, Offer: e.Offer, QueuedAt: e.QueuedAt, Withdrawal: e.Withdrawal, Failure: e.Failure}
+	return Queued{Serial: e.record.ID, Key: e.key, To: e.To, Offer: e.Offer, QueuedAt: e.QueuedAt, Withdrawal: e.Withdrawal, Failure: e.Failure, Early: e.early}
 }
 
 // ErrNotQueued is Send's error for an entry that has been answered, refused or replaced.
@@ -73,7 +74,9 @@ func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 		r.Reference = key
 	}
 	if err := o.checkKey(key); err != nil {
-		return Queued{}, err
+		if held, _, _ := o.Find(ctx, key); !held.Early || held.Failure != nil { // any failure leaves the refusal
+			return Queued{}, err
+		}
 	}
 	switch {
 	case len(r.Body) > MaxBody:
@@ -112,7 +115,7 @@ func (o *Outbox) AddWithdrawal(ctx context.Context, key string) (Queued, error) 
 // no such request is lost. One whose reference is no valid key now is saved under a key that follows from it, unless that build has saved it.
 func (o *Outbox) Import(ctx context.Context, r Request, queuedAt time.Time, failure *Failure) error {
 	ours := entryOf(r)
-	ours.Watched, ours.QueuedAt, ours.Failure = true, queuedAt, failure
+	ours.Watched, ours.Imported, ours.QueuedAt, ours.Failure = true, true, queuedAt, failure
 	if failure != nil {
 		ours.body = nil
 	}

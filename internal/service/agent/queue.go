@@ -85,7 +85,7 @@ func (q *queue) adopt(entries []client.Queued) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, entry := range entries {
-		if entry.Failure != nil {
+		if entry.Failure != nil || entry.Early { // a later listing brings an early one again
 			continue
 		}
 		if j, isNew := q.jobOf(entry); isNew {

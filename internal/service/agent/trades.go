@@ -103,6 +103,9 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		} else if err != nil && !behindWithdrawal {
 			return a.lookUpOr(ctx, r, leastLookup, err)
 		}
+		if entry.Early {
+			return a.stillQueued(entry)
+		}
 		result := a.await(ctx, a.queue.track(entry), until)
 		switch {
 		case result == nil && behindWithdrawal:
