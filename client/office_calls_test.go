@@ -21,6 +21,7 @@ import (
 	"tidewater.example/sealed/internal/base/quorum"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/net/pin"
+	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -107,6 +108,24 @@ func TestAStatementTurnsToTheOfficeThatHasATradeWhichIsWrittenOff(t *testing.T) 
 	}
 	if len(listed) != 1 {
 		t.Errorf("the listing has %v", listed)
+	}
+}
+
+func TestAnOfficesOwnDatabaseIsNotTakenForAWholeHistory(t *testing.T) {
+	t.Parallel()
+	g, ctx := newMarket(t), within(t, ample)
+	g.Trade(1, 100)
+	o := g.streamingOffice(sqlite(t))
+	o.start()
+	_, err := office.New(g.member(settlementSeed), office.Contact{Address: o.address}).Statement(ctx, someDay, nil)
+	g.must(err)
+	o.stop()
+	b, err := salvage.OpenBooks(ctx, o.database, g.Genesis.ID())
+	g.must(err)
+	defer b.Close()
+	answer := func(through uint64) (*office.Summary, error) { return b.Statement(ctx, someDay, through, nil) }
+	if _, err := b.Ask(ctx, someDay, false, answer); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("a new closing gives %v", err)
 	}
 }
 

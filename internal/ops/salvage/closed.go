@@ -66,10 +66,14 @@ func (r *record) write(ctx context.Context, path string) error {
 	return errors.Join(err, db.Close())
 }
 
+func hasTable(ctx context.Context, db *sql.DB, name string) (exists bool, _ error) {
+	err := db.QueryRowContext(ctx, `SELECT count(*) > 0 FROM sqlite_schema WHERE name = ?`, name).Scan(&exists)
+	return exists, err
+}
+
 // readRecord returns nil for books that have none.
 func readRecord(ctx context.Context, db *sql.DB) (*record, error) {
-	var exists bool
-	if err := db.QueryRowContext(ctx, `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'salvage'`).Scan(&exists); err != nil || !exists {
+	if exists, err := hasTable(ctx, db, "salvage"); err != nil || !exists {
 		return nil, err
 	}
 	var data []byte
@@ -88,9 +92,10 @@ func readRecord(ctx context.Context, db *sql.DB) (*record, error) {
 // ClosedBooks are those of a ledger that has ended. Ask makes the checks for which an office and its client need the ledger.
 type ClosedBooks struct {
 	*books.Books
-	db      *sql.DB
-	record  *record // or nil
-	scratch string  // the folder of a private copy, or ""
+	db       *sql.DB
+	record   *record // or nil
+	ofOffice bool    // an office has followed a running ledger into them
+	scratch  string  // the folder of a private copy, or ""
 }
 
 // OpenBooks opens the file that Post wrote. Opening books writes to them, since it may migrate their schema.
@@ -120,6 +125,10 @@ func OpenBooks(ctx context.Context, path string, ledgerID digest.Hash) (_ *Close
 		return nil, code.BadConfig.Errorf("--books: %s has no trades; give a whole copy of the file that `sealed salvage --books` wrote", path)
 	}
 	c.db, err = openSQLite(file)
+	if err != nil {
+		return nil, err
+	}
+	c.ofOffice, err = hasTable(ctx, c.db, "followed")
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +224,7 @@ func (c *ClosedBooks) checkMember(ctx context.Context, name string) error {
 	return err
 }
 
-// checkEnd refuses to answer as of the books' last trade if the history had later ones, unless the caller names a position.
+// checkEnd refuses to answer as of the books' last trade if the history had later ones, or may have, unless the caller names a position.
 func (c *ClosedBooks) checkEnd(p office.Period, corrects bool) error {
 	flag, named := "--as-of", p.AsOf
 	if corrects {
@@ -223,6 +232,9 @@ func (c *ClosedBooks) checkEnd(p office.Period, corrects bool) error {
 	}
 	if r := c.record; r != nil && named == 0 && (r.Cut || r.Last > c.Position()) {
 		return code.Unconfirmed.Errorf("--to ended these books at position %d, before the history did, so this answer may be short; salvage them again without it, or give %s %[1]d", c.Position(), flag)
+	} else if r == nil && named == 0 && c.ofOffice {
+		return code.Unconfirmed.Errorf("this is an office's database, and the ledger may have gone on after its position %d, so this answer may be short; "+
+			"use the books of `sealed salvage --books`, or give %s %[1]d", c.Position(), flag)
 	}
 	return nil
 }

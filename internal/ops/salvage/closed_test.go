@@ -102,6 +102,8 @@ func TestSalvagedBooksRefuseWhatAnOfficeRefuses(t *testing.T) {
 		question{"a closing that is repeated", closedAt(3, ""), ""},
 		question{"a closing without a trade that was never lost", closedAt(3, "1"), client.ErrWrittenOff},
 	)
+	w.alter(path, `CREATE TABLE followed (unused INTEGER)`) // as an office leaves its database
+	w.ask(path, question{"a new closing", plainly, code.Unconfirmed}, question{"a closing that is named", closedAt(3, ""), ""})
 }
 
 func TestARunThatStopsEarlyKnowsHowTheHistoryEnds(t *testing.T) {

@@ -36,7 +36,11 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	defer files.Close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return b.Watch(ctx, log) })
-	if err := b.checkLastTrade(ctx, m); err != nil {
+	err = b.checkLastTrade(ctx, m)
+	if err == nil {
+		err = b.markFollowed(ctx)
+	}
+	if err != nil {
 		tasks.Go(func() error { return err })
 		return tasks.Wait()
 	}
@@ -75,6 +79,21 @@ func Run(ctx context.Context, m *client.Member, b *Books, listener net.Listener,
 	tasks.Go(func() error { return s.countLacking(ctx) })
 	tasks.Go(func() error { return web.Serve(tls.NewListener(limited{calls}, settings)) })
 	return tasks.Wait()
+}
+
+// markFollowed gives a file the empty table by which `sealed statement --books` knows that the ledger may have gone on beyond it.
+func (b *Books) markFollowed(ctx context.Context) error {
+	isMarked := b.dialect != sqlite
+	var err error
+	if !isMarked {
+		err = b.read(ctx, func(v *view) error {
+			return v.query(`SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'followed'`, nil, []any{&isMarked}, func() {})
+		})
+	}
+	if isMarked || err != nil {
+		return err
+	}
+	return b.write(ctx, func(e *edit) error { return e.exec(`CREATE TABLE followed (unused INTEGER)`) })
 }
 
 // checkLastTrade refuses books that the ledger does not lead to, as after a ledger was founded again from one genesis.
