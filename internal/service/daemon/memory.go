@@ -17,7 +17,7 @@ type headroom struct {
 	bytes uint64
 	// leastPercent of what is live is always allowed, so that a large heap is not collected without pause.
 	leastPercent int
-	// spareBytes may hold garbage too, up to sparePercent of what is live.
+	// spareBytes may hold garbage too, up to sparePercent of what is live, and as far as both fit in spareUpTo.
 	spareBytes uint64
 	// whileBusy cuts bytes to what the process allocates in a second, so that an idle one stays small.
 	whileBusy bool
@@ -53,10 +53,14 @@ func (h headroom) after(allocated uint64, elapsed time.Duration) headroom {
 // about the most that keeps a gateway within its target of 1.5 GB at the grid's peak.
 const sparePercent = 75
 
+// spareUpTo is the heap past which no memory is spare. A backlog would otherwise take a gateway past 2 GB, with garbage for two fifths.
+const spareUpTo = 1400 << 20
+
 // percent returns the GOGC that allows this much garbage, given the bytes that the collector multiplies it by.
 func (h headroom) percent(ceiling int, scanned uint64) int {
 	share := func(bytes uint64) int { return int(100 * bytes / max(scanned, 1<<20)) }
-	return min(ceiling, max(h.leastPercent, share(h.bytes), min(sparePercent, share(h.spareBytes))))
+	spare := min(h.spareBytes, spareUpTo-min(scanned, spareUpTo))
+	return min(ceiling, max(h.leastPercent, share(h.bytes), min(sparePercent, share(spare))))
 }
 
 // usableMemory returns the least of the machine's memory, the control group's limit and GOMEMLIMIT,

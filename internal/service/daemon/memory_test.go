@@ -25,8 +25,9 @@ func TestAGatewayKeepsGarbageOnlyInMemoryThatItHas(t *testing.T) {
 		{8 << 10, 800, 512},
 		{32 << 10, 200, 256},
 		{32 << 10, 800, 600},
-		{32 << 10, 1600, 1200},
-		{32 << 10, 4096, 2048},
+		{32 << 10, 1000, 400},
+		{32 << 10, 1200, 300},
+		{32 << 10, 4096, 1024},
 		{1 << 20, 800, 600},
 	} {
 		percent := gatewayHeadroom(c.usableMiB<<20).percent(defaultGOGC, c.liveMiB<<20)
