@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/crypto/sign"
 	"tidewater.example/sealed/internal/net/fetch"
+	"tidewater.example/sealed/internal/net/remote"
 	"tidewater.example/sealed/internal/node/archiver"
 	"tidewater.example/sealed/internal/node/backlog"
 	"tidewater.example/sealed/internal/node/consensus"
@@ -190,6 +191,8 @@ type node struct {
 	backfill *backfill
 	dealer   *dealer
 	keeper   *custody.Keeper
+
+	load atomic.Pointer[remote.LoadReply] // of its machine in the last second, or nil
 }
 
 func newNode(self sign.PublicKey) *node {

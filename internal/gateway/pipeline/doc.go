@@ -26,8 +26,14 @@
 // Otherwise the beat is never so long that its trades overflow a batch. It also doubles at once while new calls
 // wait over two beats for the gateway's CPU.
 //
-// While blocks list 14 batches or more for each beat, as with that many gateways, and for 10 s after that, the beat is 200 ms,
-// however busy the machine. So a pause, as at a handover, does not end it. It is 400 ms only for as long as the time in work and queues is over 1.5 s.
+// A ledger is crowded while blocks list 14 batches or more for each beat, as with that many gateways, and for 10 s after
+// that. So a pause, as at a handover, does not end it. A gateway then asks each dealer once a second how busy its machine is, with
+// the method `load`. It goes by the busiest of the least busy quorum, and takes silence for 75%. The beat halves to 100 ms only
+// under 50%. It goes back to 200 ms, for 10 s at least, at 75%, or if the gateway's own machine is busy, or if the time in
+// work and queues is over 300 ms. It is 400 ms while that time is over 1.5 s.
+//
+// Any gateway also asks while one of its batches has waited a second for a block. At 90% the beat doubles without waiting for
+// blocks, if a beat has under 128 trades. A crowd with such small batches then keeps to 400 ms while the load is over 75%.
 //
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and
@@ -38,6 +44,7 @@
 //   - A gateway withholds certificates, or names a long beat: Half of their own beat, for each block.
 //   - A gateway's clock is wrong, or it offers certificates all the time: More blocks, but no more than one in 60
 //     ms.
+//   - Dealers lie about their load: It stays between the least and the greatest of the honest dealers' loads.
 //   - Lying proposers delay six blocks in a row: The beat stretches until blocks are quick again.
 //
 // # The first trip

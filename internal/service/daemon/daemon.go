@@ -95,7 +95,7 @@ func RunNode(ctx context.Context, path string, o Options) error {
 				Archives: archives, VolumeTrades: c.VolumeTrades, HotVolumes: c.HotVolumes, Wait: time.Duration(c.DropWaitSeconds) * time.Second,
 				KeyMayDelete: c.ArchiveKeyMayDelete, Abandoned: c.AbandonedArchive,
 			},
-			FullReplay: c.FullReplay, CollectVotes: c.CollectVotes,
+			FullReplay: c.FullReplay, CollectVotes: c.CollectVotes, MachineLoad: machineLoad(),
 			Scrub: scrub.Options{BytesPerSecond: int(c.ScrubMBPerSecond) * 1e6, Every: time.Duration(c.ScrubEverySeconds) * time.Second},
 		})
 	})
