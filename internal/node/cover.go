@@ -45,7 +45,7 @@ func (c *covers) with(do func(now time.Time)) {
 	do(time.Now())
 }
 
-func (c *covers) newSearch(d *batch.Delivery, held quorum.Seats) (s *batch.Search) {
+func (c *covers) newSearch(d *batch.Delivery, held, near quorum.Seats) (s *batch.Search) {
 	c.with(func(now time.Time) {
 		m := &d.Manifest
 		if c.sources == nil || c.epoch < m.Epoch {
@@ -55,9 +55,20 @@ func (c *covers) newSearch(d *batch.Delivery, held quorum.Seats) (s *batch.Searc
 		if c.sources[m.Gateway] == nil {
 			c.sources[m.Gateway] = batch.NewSources()
 		}
+		c.sources[m.Gateway].Near = near
 		s = c.sources[m.Gateway].Search(d, held, now)
 	})
 	return s
+}
+
+// neighbours returns the seats whose dealers are at this one's site, if there are other sites.
+func (t *term) neighbours() quorum.Seats {
+	for _, site := range t.dealer.now().Registry.Sites.Seats(t.committee) {
+		if site.Has(t.keys.Seat) {
+			return site
+		}
+	}
+	return 0
 }
 
 func (c *covers) needsSearch(id batch.ID, d *batch.Delivery) bool {
@@ -123,6 +134,6 @@ func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery)
 			spares = append(spares, column)
 		}
 	}
-	fetched, err := t.searchOrGather(dl.covers.newSearch(d, held), id, &d.Manifest)
+	fetched, err := t.searchOrGather(dl.covers.newSearch(d, held, t.neighbours()), id, &d.Manifest)
 	return append(spares, fetched...), err
 }

@@ -26,6 +26,10 @@
 //   - More, or the batch made no first trip. The gateway sends: f spares to every dealer. Each dealer fetches:
 //     Nothing.
 //
+// Where dealers are at several sites, a gateway that has room gives each of up to 16 columns to a relay at every site. A dealer asks
+// the relay at its own site first. If that is silent for half of the first trip, and 10 ms at least, it asks another too,
+// while the budget below is over half full.
+//
 // A dealer asks with the method spare, which names a batch and a seat and is answered only to sitting dealers. If
 // all relays of some column fail, it turns to the signers. It asks a gatherer with the method gathered. If too few
 // signers are within reach, it asks those that are in the same way, one after another and for 4 s each.

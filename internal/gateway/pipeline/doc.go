@@ -60,6 +60,9 @@
 // toward the time by which the controller judges the dealers. So an overload makes a gateway send less. A
 // dealer checks public parts in a queue of their own, so that its signatures do not wait for unsealing.
 //
+// The column of a seat that has not signed goes to two relays, up to t columns in all. Where the dealers are at several sites it goes to a
+// relay at each, unless the controller sees an overload. Those further columns come from a budget of 4 MiB a second.
+//
 // Liars can have every dealer fetch f spares, by not signing. They can delay a batch by the wait above.
 //
 // # The reserve

@@ -21,6 +21,10 @@ const (
 	hedgeBurst = 2 * MaxBytes
 	leastHedge = 4 << 10 // what a small column counts for
 
+	// A neighbour has its delivery as soon as the dealer that asks it, so one that is silent for half of the first
+	// trip, for the dealer's own lag and for leastNearPatience is probably stalled. The column's next relay is then asked too.
+	leastNearPatience = 10 * time.Millisecond
+
 	// distrustFor is how long a relay that has failed is passed over.
 	distrustFor = 30 * time.Second
 )
@@ -28,7 +32,7 @@ const (
 // Sources is what a dealer remembers between its searches for one gateway's batches. Each gateway has
 // its own, because a lying one can make honest relays fail. Neither it nor its searches are safe for concurrent use.
 type Sources struct {
-	// Near has the seats of the dealer's own site, whose relays it asks first.
+	// Near has the seats of the dealer's own site, if there are other sites. It asks their relays first.
 	Near quorum.Seats
 
 	failed      [quorum.MaxSeats]time.Time // when each seat last failed to give its own column
@@ -81,6 +85,9 @@ type Search struct {
 	cost     int // of a hedge
 	patience time.Duration
 
+	near         quorum.Seats
+	nearPatience time.Duration
+
 	unsigned, held quorum.Seats
 	relays         []Request // not made yet, the best first
 	signers        []Request // likewise
@@ -104,6 +111,7 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 		patience: min(leastPatience+2*(time.Duration(d.Cover.TripMs)*time.Millisecond+s.lag), maxPatience),
 		unsigned: d.Cover.unsigned(n, seat), held: held,
 		seat: seat, signed: signers(d.Cover.Signed), gatherers: s.gatherersOf(d),
+		near: s.Near, nearPatience: max(time.Duration(d.Cover.TripMs)*time.Millisecond/2, s.lag, leastNearPatience),
 	}
 	for _, r := range d.Cover.Relays {
 		if r.From != seat && !s.distrusts(r.From, n, now) {
@@ -113,6 +121,7 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 	if seat%2 == 1 { // half of the dealers begin with each of a column's relays
 		slices.Reverse(search.relays)
 	}
+	slices.SortStableFunc(search.relays, func(a, b Request) int { return search.distance(a) - search.distance(b) })
 	// The gateway lists the signers as they answered. The last have the least time to spare, and a batch may
 	// need their acks. One that serves many signs later next time, which spreads the load.
 	for _, signed := range d.Cover.Signed {
@@ -136,6 +145,9 @@ func (s *Search) Next(now time.Time) (requests []Request, wake time.Time) {
 		s.askSigners(now, lost)
 	}
 	wake = now.Add(s.patience)
+	if !lost {
+		wake = s.passStalledNeighbours(now, wake)
+	}
 	for i, r := range s.open {
 		if i >= before {
 			requests = append(requests, r.Request)
@@ -166,6 +178,37 @@ func (s *Search) askRelays(now time.Time) (lost, late bool) {
 		}
 	}
 	return false, lacking&^(offered|timely) != 0
+}
+
+func (s *Search) distance(r Request) int {
+	if s.near.Has(r.From) {
+		return 0
+	}
+	return 1
+}
+
+// passStalledNeighbours asks one more relay for each column that only a stalled neighbour has been asked for. These
+// hedges leave half of the budget to those that a search cannot do without. It returns wake, or an earlier time to look again.
+func (s *Search) passStalledNeighbours(now, wake time.Time) time.Time {
+	var asked [quorum.MaxSeats]int
+	for _, r := range s.open {
+		asked[r.Column]++
+	}
+	for _, r := range s.open {
+		next := slices.IndexFunc(s.relays, func(other Request) bool { return other.Column == r.Column })
+		if !s.near.Has(r.From) || s.held.Has(r.Column) || asked[r.Column] > 1 || next < 0 {
+			continue
+		}
+		if due := r.asked.Add(s.nearPatience); due.After(now) {
+			if due.Before(wake) {
+				wake = due
+			}
+		} else if hedges := s.sources.hedges; hedges.TokensAt(now) > hedgeBurst/2 && hedges.AllowN(now, s.cost) {
+			s.open = append(s.open, openRequest{s.relays[next], now})
+			s.relays = slices.Delete(s.relays, next, next+1)
+		}
+	}
+	return wake
 }
 
 // askSigners asks for signers' columns until f columns are held or expected in time. Unless

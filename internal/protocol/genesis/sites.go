@@ -35,6 +35,27 @@ func (s Sites) Of(key sign.PublicKey) string {
 	return ""
 }
 
+// Seats returns the seats of a committee by the sites of their dealers. It leaves out those that name none,
+// and returns nothing unless there are two sites or more.
+func (s Sites) Seats(c *committee.Committee) []quorum.Seats {
+	var names []string
+	var sites []quorum.Seats
+	for seat := range c.Seats {
+		name := s.Of(c.Seats[seat].Key)
+		if name == "" {
+			continue
+		}
+		if !slices.Contains(names, name) {
+			names, sites = append(names, name), append(sites, 0)
+		}
+		sites[slices.Index(names, name)].Add(seat)
+	}
+	if len(sites) < 2 {
+		return nil
+	}
+	return sites
+}
+
 // With returns a copy of s in which later sitings replace earlier ones.
 func (s Sites) With(later ...Siting) Sites {
 	s = slices.Clone(s)
