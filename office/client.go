@@ -48,8 +48,9 @@ type Client struct {
 	profile   string                     // from which they are read again, or empty
 	rankedFor string                     // the member's name, or else its key
 
-	answered   *atomic.Pointer[Contact] // the office that answered last, at which the next call or watch begins
-	disclosing *sync.Mutex              // an inbox checks many trades at once, and an office takes few calls of one member
+	answered   *atomic.Pointer[Contact]  // the office that answered last, at which the next call or watch begins
+	noneStale  *atomic.Pointer[sharesAt] // as the last statement that said so
+	disclosing *sync.Mutex               // an inbox checks many trades at once, and an office takes few calls of one member
 }
 
 // New returns a client of one or more offices. It makes no connection yet.
@@ -57,7 +58,10 @@ func New(m *client.Member, contact Contact, others ...Contact) *Client {
 	card, _ := m.Ledger().Roster().ByKey(m.Address().Sign)
 	name := cmp.Or(card.Name, m.Address().Sign.String())
 	contacts := holding(rank(append([]Contact{contact}, others...), name))
-	return &Client{Wait: 30 * time.Second, member: m, contacts: contacts, rankedFor: name, answered: new(atomic.Pointer[Contact]), disclosing: new(sync.Mutex)}
+	return &Client{
+		Wait: 30 * time.Second, member: m, contacts: contacts, rankedFor: name,
+		answered: new(atomic.Pointer[Contact]), noneStale: new(atomic.Pointer[sharesAt]), disclosing: new(sync.Mutex),
+	}
 }
 
 // GoOnFrom has c begin its calls and watches at the office that has answered an earlier client, which may be nil. It is for a

@@ -39,10 +39,11 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	if needed := p.counted(writtenOff, request.Through, corrects); len(needed) > 0 && len(offices) > 1 {
 		offices = c.holderFirst(ctx, offices, *request, needed)
 	}
-	summary, err := callAmong[Summary](ctx, c, offices, path, request, each)
+	end, err := callAmong[periodEnd](ctx, c, offices, path, request, each)
 	if err != nil {
 		return nil, err
 	}
+	summary := &end.Summary
 	if err := summary.check(); err != nil {
 		return nil, err
 	}
@@ -55,7 +56,19 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 		return nil, client.ErrUnconfirmed.Errorf("this answer may be short: the office lacks the trades at %v, which are not written off; if that lasts, an archive may be down", unread)
 	}
 	summary.nameEmptyClosings()
-	return summary, p.CheckLosses(summary, writtenOff, corrects)
+	if err := p.CheckLosses(summary, writtenOff, corrects); err != nil {
+		return summary, err
+	}
+	if end.NoneStale {
+		c.noneStale.Store(&sharesAt{p.From, p.To, summary.AsOf, summary.Without})
+	}
+	return summary, nil
+}
+
+// A periodEnd is the end of an answer for a period.
+type periodEnd struct {
+	Summary
+	NoneStale bool `json:"none_stale"` // see sharesAt
 }
 
 // holderFirst moves to the front the first office that has the most of some written-off trades. An answer says only

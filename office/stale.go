@@ -27,7 +27,22 @@ type StaleShare struct {
 // StaleShares returns those of a period's deals at its closing, by position, and fails as Statement does. The period must name no member.
 // An office of release 0.4.0 cannot tell, and the error then matches errors.ErrUnsupported.
 func (c *Client) StaleShares(ctx context.Context, p Period) ([]StaleShare, error) {
+	if known := c.noneStale.Load(); known != nil && known.answers(p) {
+		return nil, nil
+	}
 	return c.shares(ctx, officeapi.StalePath, p)
+}
+
+// A sharesAt is a period and a closing. Its stale shares never change, so the end of the statement that made the closing can spare a call.
+type sharesAt struct {
+	from, to time.Time
+	asOf     uint64
+	without  Positions
+}
+
+// answers reports whether p asks about exactly that.
+func (s *sharesAt) answers(p Period) bool {
+	return p == Period{From: p.From, To: p.To, AsOf: s.asOf, Without: s.without} && p.From.Equal(s.from) && p.To.Equal(s.to)
 }
 
 // MeteredShares is like StaleShares, but returns every deal whose amount follows from readings, with the span that its reason names.

@@ -44,7 +44,7 @@ func (b *Books) EndingsAndLosses(ctx context.Context, member string, deals []dea
 				end.Endings = append(end.Endings, *ended)
 			}
 		}
-		end.Losses, err = v.losses(through)
+		end.Losses, err = b.lostTimes(v, through)
 		return err
 	})
 	return end, err
@@ -69,16 +69,20 @@ func (v *view) endingOf(member string, id deal.ID, through uint64) (*officeapi.D
 	}
 	var half void
 	told := false
-	err = v.deliveredAt(&half, ended.delivery, func() { told = told || half.sentTo == member && bytes.Equal(half.deal, id[:]) })
+	note := func() { told = told || half.sentTo == member && bytes.Equal(half.deal, id[:]) }
+	_, err = v.rows(&half, `deal = $1`, []any{id[:]}, note)
+	if err == nil && !told { // a half proves itself, and only its absence takes the delivery's whole list
+		err = v.deliveredAt(&half, ended.delivery, note)
+	}
 	if !told {
 		return nil, err
 	}
 	return found, err
 }
 
-// losses returns when the trades were saved that the books lack. It is never nil.
-func (v *view) losses(through uint64) ([]fate.Loss, error) {
-	lacked, err := v.lacked(through)
+// lostTimes returns when the trades were saved that the books lack. It is never nil.
+func (b *Books) lostTimes(v *view, through uint64) ([]fate.Loss, error) {
+	lacked, err := b.losses(v, through)
 	losses := make([]fate.Loss, len(lacked))
 	for i, l := range lacked {
 		losses[i] = l.Times()

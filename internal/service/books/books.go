@@ -30,10 +30,14 @@ import (
 	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/base/wake"
 	"tidewater.example/sealed/internal/crypto/digest"
+	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 //go:embed schema.sql
 var schema string
+
+//go:embed lock.sql
+var takingLock string
 
 const schemaVersion = 4
 
@@ -55,18 +59,12 @@ var (
 		insert: "INSERT",
 		types: strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;",
 			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;", "{clustered}", "", "{each offset}", "json_array_elements_text(CAST(p.offsets AS json))"),
-		hasSchema:  `SELECT to_regclass('office') IS NOT NULL`,
-		parameter:  func(n int) string { return fmt.Sprint("$", n) },
-		oneOf:      func(column string, values []int64) (string, any) { return column + ` = ANY($1)`, values },
-		amongDeals: func(ids [][]byte) (string, any) { return `deal = ANY($1)`, ids },
-		snapshot:   &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
-		// The server may still be committing for an office that was killed, and the lock waits for that. The
-		// limits end the session of one whose machine has died, which would hold the lock for two hours.
-		beforeWriting: func(v *view) error {
-			return v.exec(`SET LOCAL idle_in_transaction_session_timeout = '20s'; SET LOCAL tcp_user_timeout = '20s';
-			SET LOCAL tcp_keepalives_idle = 5; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3;
-			SELECT pg_advisory_xact_lock(hashtext('sealed office'))`)
-		},
+		hasSchema:     `SELECT to_regclass('office') IS NOT NULL`,
+		parameter:     func(n int) string { return fmt.Sprint("$", n) },
+		oneOf:         func(column string, values []int64) (string, any) { return column + ` = ANY($1)`, values },
+		amongDeals:    func(ids [][]byte) (string, any) { return `deal = ANY($1)`, ids },
+		snapshot:      &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+		beforeWriting: func(v *view) error { return v.exec(takingLock) },
 		// The one row of office has no key, and a table that is published for logical replication cannot be updated without an identity.
 		atOpening: `DO $$ BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = 'office'::regclass) = 'd' THEN
 			ALTER TABLE office REPLICA IDENTITY FULL; END IF; END $$`,
@@ -92,6 +90,14 @@ var (
 		},
 	}
 )
+
+// by returns what makes a query use a partial index. SQLite might go through all of the table's positions in a range instead.
+func (d *dialect) by(index string) string {
+	if d == sqlite {
+		return " INDEXED BY " + index
+	}
+	return ""
+}
 
 func (d *dialect) among(positions []int64) (condition string, argument any) {
 	return d.oneOf("position", positions)
@@ -119,6 +125,7 @@ type Books struct {
 	returns   returns
 	writing   sync.Mutex
 	wary      map[string]int            // by table, the commits that are left of a warySpell; guarded by writing
+	voids     knownVoids                // guarded by writing
 	fault     atomic.Pointer[error]     // the first that was ErrUnsound or errUnknownCommit
 	probed    atomic.Pointer[time.Time] // when the database last passed a probe
 	lastHead  atomic.Pointer[head]      // as the last commit left it, or nil while one is under way
@@ -126,9 +133,12 @@ type Books struct {
 
 	readingAhead *semaphore.Weighted // a lock: see readAhead
 	unannounced  unannounced
+	lacked       tail[officeapi.Set]
+	alone        tail[aloneByDeal]
+	comebacks    knownComebacks
 	endings      knownEndings
 	amendments   knownAmendments
-	recovered    recoveredAdjustments
+	recovered    recoveredHalves
 	expiries     knownExpiries
 	members      recentMembers
 	doubts       openDoubts

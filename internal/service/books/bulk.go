@@ -20,6 +20,17 @@ const (
 	warySpell = 16
 )
 
+// mayCopy reports whether the tables take a COPY, which one with row security does not. It asks once in a transaction.
+func (v *view) mayCopy() (bool, error) {
+	if v.secured.Valid {
+		return !v.secured.Bool, nil
+	}
+	const query = `SELECT bool_or(row_security_active(to_regclass(name)))
+		FROM unnest(ARRAY['trades', 'deals', 'one_sided', 'voids', 'endings', 'changes', 'returns', 'parties']) AS name`
+	err := v.query(query, nil, []any{&v.secured}, func() {})
+	return !v.secured.Bool, err
+}
+
 // copyRows adds rows of one table, without those whose deal it has already, and returns how many it has added.
 func (v *view) copyRows(rows []row) (added int, err error) {
 	table, offered := rows[0].table(), len(rows)

@@ -2,8 +2,6 @@ package books
 
 // These are the reads that lead from a sale to its changes, and back.
 
-import "slices"
-
 const (
 	// changesTogether is the seconds of delivery whose changes are read at once.
 	changesTogether = 1 << 10
@@ -14,7 +12,7 @@ const (
 // knownChanges keeps the changes of the deliveries that one answer has read. Only a whole list proves that a deal has none.
 type knownChanges struct {
 	closings []closing
-	own      map[string][]change // unless nil, all that the answer needs: see ownChanges
+	own      map[string][]change // unless nil, all that the answer needs: see readOwn
 	near     map[delivery]map[string][]change
 	count    int
 }
@@ -69,19 +67,15 @@ func (v *view) changes(class int64, starts span, closings ...closing) (ofDeal ma
 
 // dealsOf returns, by its ID, the first acceptance of each deal that some changes are about. It proves that the others have none.
 func (v *view) dealsOf(changes []change) (map[string]*sale, error) {
-	const together = 512
-	found := make(map[string]*sale, len(changes))
-	var sold sale
-	for part := range slices.Chunk(changes, together) {
-		ids := make([][]byte, len(part))
-		for i, c := range part {
-			ids[i] = c.deal
-		}
-		condition, argument := v.dialect.amongDeals(ids)
-		if _, err := v.rows(&sold, condition, []any{argument}, func() { found[string(sold.deal)] = new(sold) }); err != nil {
-			return nil, err
-		}
+	ids := make([][]byte, len(changes))
+	for i, c := range changes {
+		ids[i] = c.deal
 	}
+	found, err := v.findDeals(ids)
+	if err != nil {
+		return nil, err
+	}
+	var sold sale
 	sought := make(map[delivery]map[string]bool)
 	for _, c := range changes {
 		if found[string(c.deal)] != nil {

@@ -6,7 +6,6 @@ import (
 	"database/sql"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +20,7 @@ import (
 type edit struct {
 	*view
 	changes   map[list]int64
+	voids     knownVoids
 	repeats   []row  // the changes for the acceptances that deals has not taken
 	committed func() // unless nil, it is called once the edit is, and before anybody is told
 }
@@ -79,13 +79,16 @@ func (b *Books) commit(ctx context.Context, batch []*posting) error {
 			if err := e.replaceUnchecked(batch); err != nil {
 				return err
 			}
+		} else {
+			in := b.returns.era()
+			e.voids, b.voids = b.voids.forCommit(in, first), knownVoids{} // an edit that fails leaves none
+			e.committed = func() {
+				b.voids = e.voids
+				b.unannounced.add(batch, e.repeats, in)
+			}
 		}
 		if err := e.post(batch); err != nil {
 			return err
-		}
-		if e.head.unchecked == 0 {
-			in := b.returns.era()
-			e.committed = func() { b.unannounced.add(batch, e.repeats, in) }
 		}
 		e.head.position = last
 		if last >= e.head.unchecked {
@@ -103,7 +106,6 @@ func (b *Books) commit(ctx context.Context, batch []*posting) error {
 func (e *edit) post(batch []*posting) error {
 	tables := make(map[string][]row)
 	add := func(r row) { tables[r.table()] = append(tables[r.table()], r) }
-	voids := make(knownVoids)
 	for _, p := range batch {
 		add(&p.trade)
 		end := ending{deal: p.trade.deal, kind: p.trade.kind, delivery: p.sale.delivery}
@@ -114,7 +116,7 @@ func (e *edit) post(batch []*posting) error {
 			sent := void{position: p.trade.position, deal: p.trade.deal, reason: p.change.reason, sentTo: string(p.trade.counterparty), delivery: p.sale.delivery}
 			add(&sent)
 			var err error
-			end.position, err = voids.add(e.view, sent)
+			end.position, err = e.voids.add(e.view, sent)
 			if err != nil {
 				return err
 			}
@@ -125,8 +127,14 @@ func (e *edit) post(batch []*posting) error {
 		if p.ends {
 			end.position = p.trade.position
 		}
-		if end.position != 0 {
+		switch {
+		case end.position == 0:
+		case p.trade.position > e.head.position:
 			add(new(end))
+		default: // the ending of a trade that has returned may be at a later trade's position, and so out of order
+			if err := e.insert([]row{new(end)}); err != nil {
+				return err
+			}
 		}
 	}
 	for _, rows := range tables {
@@ -135,43 +143,6 @@ func (e *edit) post(batch []*posting) error {
 		}
 	}
 	return e.insert(e.repeats)
-}
-
-// knownVoids are those of the deliveries that an edit has read, with its own, by deal.
-type knownVoids map[delivery]map[string][]void
-
-// of returns the known voids of the same deal as one.
-func (k knownVoids) of(v *view, sent *void) ([]void, error) {
-	ofDeal, known := k[sent.delivery]
-	if !known {
-		ofDeal = make(map[string][]void)
-		k[sent.delivery] = ofDeal
-	}
-	var stored void
-	var err error
-	keep := func() { ofDeal[string(stored.deal)] = append(ofDeal[string(stored.deal)], stored) }
-	if v.trusting { // unchecked voids have no delivery
-		_, err = v.rows(&stored, `deal = $1`, []any{sent.deal}, keep)
-	} else if !known {
-		err = v.deliveredAt(&stored, sent.delivery, keep)
-	}
-	return ofDeal[string(sent.deal)], err
-}
-
-// add returns the position by which this void and another have told both parties, or zero if they have not.
-func (k knownVoids) add(v *view, sent void) (int64, error) {
-	others, err := k.of(v, &sent)
-	if err != nil {
-		return 0, err
-	}
-	var bothTold int64
-	for _, other := range others {
-		if other.sentTo != sent.sentTo {
-			bothTold = min(cmp.Or(bothTold, math.MaxInt64), max(other.position, sent.position))
-		}
-	}
-	k[sent.delivery][string(sent.deal)] = append(others, sent)
-	return bothTold, nil
 }
 
 // insert adds rows of one table, in order. In a table that has each deal once, a deal's first row stays.
@@ -194,7 +165,13 @@ func (e *edit) insert(rows []row) error {
 // addRows returns how many of the rows their table has taken.
 func (v *view) addRows(rows []row) (added int, _ error) {
 	if v.dialect == postgres && len(rows) >= leastCopy {
-		return v.copyRows(rows)
+		copies, err := v.mayCopy()
+		if err != nil {
+			return 0, err
+		}
+		if copies {
+			return v.copyRows(rows)
+		}
 	}
 	clause := ""
 	if uniqueDeal(rows[0]) != nil {
@@ -209,27 +186,60 @@ func (e *edit) sortOut(rows []row) error {
 	taken := make(map[int64]bool)
 	bounds := []any{positionOf(rows[0]), positionOf(rows[len(rows)-1])}
 	err := e.query(`SELECT position FROM `+rows[0].table()+` WHERE position BETWEEN $1 AND $2`, bounds, []any{&position}, func() { taken[position] = true })
-	for i := 0; err == nil && i < len(rows); i++ {
-		// Up to the head's position, the row that is there may be an older one.
-		if position := positionOf(rows[i]); taken[position] && position > e.head.position {
-			e.count(rows[i], 1)
+	if err != nil {
+		return err
+	}
+	var refused []row
+	for _, r := range rows {
+		// Up to the head's position, the ending that is there may be an older one.
+		_, ends := r.(*ending)
+		if position := positionOf(r); taken[position] && (position > e.head.position || !ends) {
+			e.count(r, 1)
 		} else {
-			err = e.displace(rows[i])
+			refused = append(refused, r)
+		}
+	}
+	return e.meetRivals(refused)
+}
+
+// meetRivals takes rows that their table has refused. A member can repeat an acceptance as often as it likes, so it asks about all at once.
+func (e *edit) meetRivals(refused []row) error {
+	if len(refused) == 0 {
+		return nil
+	}
+	ids := make([][]byte, len(refused))
+	for i, r := range refused {
+		ids[i] = uniqueDeal(r)
+	}
+	rival, reader := e.rivalOf(refused[0])
+	first := make(map[string]int64)
+	condition, argument := e.dialect.amongDeals(ids)
+	_, err := reader.rows(rival, condition, []any{argument}, func() { first[string(uniqueDeal(rival))] = positionOf(rival) })
+	for i := 0; err == nil && i < len(refused); i++ {
+		if position := first[string(ids[i])]; position != 0 && position <= positionOf(refused[i]) {
+			e.noteRepeat(refused[i])
+		} else {
+			err = e.displace(refused[i])
 		}
 	}
 	return err
 }
 
+// rivalOf returns a blank row of the same table as one, and the view that reads those, which may be unchecked.
+func (e *edit) rivalOf(r row) (blank row, reader *view) {
+	blank, reader = new(sale), new(*e.view)
+	if _, ends := r.(*ending); ends {
+		blank = new(ending)
+	}
+	reader.trusting = e.head.unchecked > 0
+	return blank, reader
+}
+
 // displace puts a deal's row in the place of the one that its table has, if that has a later position.
 // Only a trade that was written off and has returned can come before a row that is there already.
 func (e *edit) displace(r row) error {
-	rival, id := row(new(sale)), uniqueDeal(r)
-	if _, ends := r.(*ending); ends {
-		rival = new(ending)
-	}
-	reader := *e.view
-	reader.trusting = e.head.unchecked > 0
-	_, err := reader.rows(rival, `deal = $1`, []any{id}, func() {})
+	rival, reader := e.rivalOf(r)
+	_, err := reader.rows(rival, `deal = $1`, []any{uniqueDeal(r)}, func() {})
 	switch position := positionOf(rival); {
 	case err != nil:
 		return err
@@ -256,11 +266,17 @@ func (e *edit) noteRepeat(r row) {
 	}
 }
 
-func (e *edit) remove(r row) error {
-	if positionOf(r) <= e.head.position { // a later one is unchecked, and in no sum
-		e.count(r, -1)
+// remove deletes some rows of one table.
+func (e *edit) remove(rows ...row) error {
+	positions := make([]int64, len(rows))
+	for i, r := range rows {
+		positions[i] = positionOf(r)
+		if positions[i] <= e.head.position { // a later one is unchecked, and in no sum
+			e.count(r, -1)
+		}
 	}
-	return e.exec(`DELETE FROM `+r.table()+` WHERE position = $1`, positionOf(r))
+	condition, argument := e.dialect.among(positions)
+	return e.exec(`DELETE FROM `+rows[0].table()+` WHERE `+condition, argument)
 }
 
 // replace puts a row in the place of one at the same position, in a table that may have a deal more than once.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/internal/service/books/watchers"
 )
@@ -46,4 +48,42 @@ func TestNewsCallsADealARepeatIfItsFirstAcceptanceHasReturnedSinceTheCommit(t *t
 	if err != nil || !sameEntries(news, newModel(t, m, trades).entries(trades, 0)) {
 		t.Errorf("the news has %d entries, which are not the model's: %v", len(news), err)
 	}
+}
+
+func TestACommitAndItsNewsTakeNoQueryForEachRepeatAndReadNoEarlierVoid(t *testing.T) {
+	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
+		m := markettest.New(t, names...)
+		b := open(t, newDatabase(t), m)
+		costOf := func(trades ...*client.Trade) books.Cost {
+			after := b.Position()
+			verdicts, err := new(deal.BatchJudge).Judge(markettest.Number(after+1, trades...), m.Roster)
+			must(t, err)
+			return b.CostOf(func() {
+				must(t, b.Commit(t.Context(), trades, verdicts))
+				must(t, second(b.News(t.Context(), after, b.Position())))
+			})
+		}
+		repeats := func(count int) (trades []*client.Trade) {
+			for range count {
+				trades = append(trades, m.Deal(markettest.Terms("ann", "bob", 1)), m.Cancel(markettest.Terms("ann", "bob", 1)))
+			}
+			return trades
+		}
+		costOf(repeats(1)...)
+		if few, many := costOf(repeats(3)...), costOf(repeats(30)...); many.Queries != few.Queries {
+			t.Errorf("ten times the repeats cost %+v in place of %+v", many, few)
+		}
+		voids := func(from, to uint64) (trades []*client.Trade) {
+			for wh := from; wh < to; wh++ {
+				trades = append(trades, m.Void(markettest.Terms("ann", "bob", wh), "ann"), m.Void(markettest.Terms("ann", "bob", wh), "bob"))
+			}
+			return trades
+		}
+		costOf(voids(2, 3)...)
+		early := costOf(voids(3, 4)...)
+		costOf(voids(4, 50)...)
+		if late := costOf(voids(50, 51)...); late != early {
+			t.Errorf("a late void costs %+v in place of %+v", late, early)
+		}
+	})
 }

@@ -21,7 +21,7 @@ type bill struct {
 	member            string  // the only one that it is for, if any
 	closed, corrected closing // at which the period was closed, and to which its corrections lead
 	index             *index
-	own               map[string][]change // the member's, if it is for one: see ownChanges
+	own               map[string][]change // the member's, unless it is for all or rows are unchecked: see readOwn
 	summary           office.Summary
 }
 
@@ -39,9 +39,8 @@ func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do 
 		if err := b.read(ctx, func(v *view) error { return r.open(v, p, through) }); err != nil {
 			return err
 		}
-		if r.member != "" {
-			var err error
-			if r.own, err = b.ownChanges(ctx, r.member, r.closed, r.corrected); err != nil {
+		if r.own != nil {
+			if err := r.readOwn(ctx); err != nil {
 				return err
 			}
 		}
@@ -55,7 +54,7 @@ func (b *Books) answer(ctx context.Context, p office.Period, through uint64, do 
 
 // open finds the two closings. Each also leaves out what the office lacks, and the summary tells the caller so.
 func (r *bill) open(v *view, p office.Period, last uint64) error {
-	refused, lacks, err := v.leftOut()
+	lacks, err := r.books.lacks(v)
 	if err != nil {
 		return err
 	}
@@ -74,7 +73,11 @@ func (r *bill) open(v *view, p office.Period, last uint64) error {
 		Lost: r.closed.without.Len(), Returned: r.closed.without.Minus(r.corrected.without).Len(),
 		LostSince: r.corrected.without.Minus(officeapi.Through(r.closed.asOf)).Len(),
 	}
-	if err := r.countRefused(v, refused); err != nil {
+	if r.member != "" && !v.trusting { // its own trades say all the rest
+		r.own, r.index = make(map[string][]change), new(index)
+		return nil
+	}
+	if err := r.countRefused(v); err != nil {
 		return err
 	}
 	r.index, err = v.index()
@@ -82,7 +85,11 @@ func (r *bill) open(v *view, p office.Period, last uint64) error {
 }
 
 // countRefused counts only its own for one member. Two neighbouring closings would otherwise tell it the verdict of anybody's trade.
-func (r *bill) countRefused(v *view, refused []int64) (err error) {
+func (r *bill) countRefused(v *view) error {
+	refused, _, err := v.leftOut()
+	if err != nil {
+		return err
+	}
 	slices.Sort(refused)
 	var own []int64
 	var listedTo int64 // own is of the stretch that ends here

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/sealed/client"
-	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 )
@@ -28,57 +27,51 @@ func chosItems(t *testing.T) func(*books.Books) {
 }
 
 func TestAMembersItemsCostNothingForRefusedTrades(t *testing.T) {
-	knownbug.Fails(t, 1769, `others' trades make the answer dearer`, func(t *testing.T) {
-		const count = 2000
-		m := markettest.New(t, names...)
-		var refused []*client.Trade
-		for range count {
-			trade := &client.Trade{Malformed: true}
-			trade.Roster, trade.Time = m.Roster.Ref(), markettest.Now
-			refused = append(refused, trade)
-		}
-		markettest.Number(1, refused...)
-		sqlite := markettest.Databases["SQLite"]
-		requireSameCost(t, count, open(t, sqlite(t), m, refused[0]), open(t, sqlite(t), m, refused...), chosItems(t))
-	})
+	const count = 2000
+	m := markettest.New(t, names...)
+	var refused []*client.Trade
+	for range count {
+		trade := &client.Trade{Malformed: true}
+		trade.Roster, trade.Time = m.Roster.Ref(), markettest.Now
+		refused = append(refused, trade)
+	}
+	markettest.Number(1, refused...)
+	sqlite := markettest.Databases["SQLite"]
+	requireSameCost(t, count, open(t, sqlite(t), m, refused[0]), open(t, sqlite(t), m, refused...), chosItems(t))
 }
 
 func TestAMembersItemsCostNothingForOthersFarDates(t *testing.T) {
-	knownbug.Fails(t, 1774, `others' trades make the answer dearer`, func(t *testing.T) {
-		const sales, daysEach = 5, 200
-		m := markettest.New(t, names...)
-		rolledUp := func(length time.Duration) *books.Books {
-			var trades []*client.Trade
-			for i := range sales {
-				terms := markettest.Terms("ann", "bob", 1)
-				terms.Start = markettest.Now.AddDate(3, 0, i*daysEach)
-				terms.End = terms.Start.Add(length)
-				trades = append(trades, m.OneSided(terms))
-			}
-			b := open(t, markettest.Databases["SQLite"](t), m, markettest.Number(1, trades...)...)
-			must(t, b.SkipTo(books.RollEvery))
-			must(t, b.RollUp(t.Context(), books.RollEvery))
-			return b
+	const sales, daysEach = 5, 200
+	m := markettest.New(t, names...)
+	rolledUp := func(length time.Duration) *books.Books {
+		var trades []*client.Trade
+		for i := range sales {
+			terms := markettest.Terms("ann", "bob", 1)
+			terms.Start = markettest.Now.AddDate(3, 0, i*daysEach)
+			terms.End = terms.Start.Add(length)
+			trades = append(trades, m.OneSided(terms))
 		}
-		requireSameCost(t, sales*daysEach, rolledUp(time.Hour), rolledUp(daysEach*24*time.Hour), chosItems(t))
-	})
+		b := open(t, markettest.Databases["SQLite"](t), m, markettest.Number(1, trades...)...)
+		must(t, b.SkipTo(books.RollEvery))
+		must(t, b.RollUp(t.Context(), books.RollEvery))
+		return b
+	}
+	requireSameCost(t, sales*daysEach, rolledUp(time.Hour), rolledUp(daysEach*24*time.Hour), chosItems(t))
 }
 
 func TestAMembersInboxCostsNothingForOthersRecoveredTrades(t *testing.T) {
-	knownbug.Fails(t, 1775, `others' trades make the answer dearer`, func(t *testing.T) {
-		const count = 40
-		m := markettest.New(t, names...)
-		var trades []*client.Trade
-		for i := range uint64(count) {
-			trades = append(trades, m.OneSided(markettest.Terms("ann", "bob", 1+i)))
-		}
-		markettest.Number(1, trades...)
-		sqlite := markettest.Databases["SQLite"]
-		recovered := open(t, sqlite(t), m, writeOff(trades, func(uint64) bool { return true })...)
-		must(t, recovered.RetryLost(t.Context(), only{source{m.Roster, trades}}))
-		requireSameCost(t, count, open(t, sqlite(t), m, trades...), recovered, func(b *books.Books) {
-			_, err := b.Gap(t.Context(), "cho", count, books.Past{})
-			must(t, err)
-		})
+	const count = 40
+	m := markettest.New(t, names...)
+	var trades []*client.Trade
+	for i := range uint64(count) {
+		trades = append(trades, m.OneSided(markettest.Terms("ann", "bob", 1+i)))
+	}
+	markettest.Number(1, trades...)
+	sqlite := markettest.Databases["SQLite"]
+	recovered := open(t, sqlite(t), m, writeOff(trades, func(uint64) bool { return true })...)
+	must(t, recovered.RetryLost(t.Context(), only{source{m.Roster, trades}}))
+	requireSameCost(t, count, open(t, sqlite(t), m, trades...), recovered, func(b *books.Books) {
+		_, err := b.Gap(t.Context(), "cho", count, books.Past{})
+		must(t, err)
 	})
 }

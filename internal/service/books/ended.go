@@ -70,10 +70,7 @@ func (v *view) changedBy(trades []trade) (map[int64]sale, error) {
 		}
 		return sales, nil
 	}
-	changes, err := rowsAt(v, change{}, positions)
-	if err == nil && len(changes) != len(positions) {
-		return nil, v.damaged("changes lacks the row of a trade")
-	}
+	changes, err := v.changesAt(sortedOnce(positions))
 	for position, c := range changes {
 		sales[position] = sale{position: position, deal: c.deal, delivery: c.delivery}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/recent"
 	"tidewater.example/sealed/internal/service/books/watchers"
+	"tidewater.example/sealed/office"
 )
 
 const (
@@ -122,9 +124,11 @@ func (b *Books) Exec(statements string) error {
 	return err
 }
 
-// ForgetFault also forgets the endings that were proven before it.
+// ForgetFault also forgets all that was proven before it.
 func (b *Books) ForgetFault() {
 	b.fault.Store(nil)
+	b.lacked.state, b.alone.state = nil, nil
+	b.comebacks.Store(nil)
 	b.amendments.byRun = recent.NewMap[int64, *runAmendments](maxKnownAmendments)
 	b.endings.byDelivery = recent.NewMap[delivery, *endingsOf](maxKnownEndings)
 }
@@ -136,6 +140,19 @@ func (b *Books) WhileWriting(ctx context.Context, do func()) error {
 	return b.transact(ctx, b.writer, openSilence, func(*view) error {
 		do()
 		return nil
+	})
+}
+
+// WhileCopying calls do within a COPY that sends nothing more.
+func (b *Books) WhileCopying(ctx context.Context, do func()) error {
+	return b.transact(ctx, b.writer, openSilence, func(v *view) error {
+		done := make(chan struct{})
+		v.progress = sync.OnceFunc(func() {
+			defer close(done)
+			do()
+		})
+		defer func() { <-done }()
+		return v.copyInto("returns", []row{new(comeback)})
 	})
 }
 
@@ -251,3 +268,10 @@ func (b *Books) StoreDoubt(ctx context.Context) error {
 }
 
 func (b *Books) Probe(ctx context.Context) error { return b.probe(ctx) }
+
+// Rewrites returns how many edits have changed earlier trades.
+func (b *Books) Rewrites() uint64 { return b.returns.ended.Load() }
+
+func (b *Books) BesideStale(ctx context.Context, p office.Period, through uint64, answer func() (*office.Summary, error)) (*office.Summary, bool, error) {
+	return b.besideStale(ctx, p, through, answer)
+}

@@ -138,15 +138,15 @@ func (f *feed) read(ctx context.Context, state *feedState, through uint64) (*wat
 
 // readLosses renews a state's. If the view may have a comeback that is not in the news yet, the earlier losses stay until the next news.
 func (f *feed) readLosses(v *view, state *feedState, announced int64) error {
-	losses, err := v.lacked(state.Through)
+	losses, err := f.books.losses(v, state.Through)
 	if err != nil {
 		return err
 	}
-	comebacks, err := v.comebacks()
+	returned, err := v.returnedTrades()
 	if err != nil {
 		return err
 	}
-	state.lossesKnown = len(comebacks) == 0 || comebacks[0].number <= announced
+	state.lossesKnown = returned.latest <= announced
 	if !state.lossesKnown {
 		losses = officeapi.JoinLosses(state.Losses, losses)
 	}
@@ -165,13 +165,13 @@ func (f *feed) noteRoster(r *client.Roster, ref client.RosterRef) {
 
 // returnedSince returns the entries of the comebacks after one number, and up to another.
 func (f *feed) returnedSince(v *view, after, last int64, through uint64) ([]*watchers.Entry, error) {
-	comebacks, err := v.comebacks()
+	comebacks, _, err := v.comebacksAfter(after) // readLosses has proven that none is missing
 	if err != nil {
 		return nil, err
 	}
 	var positions []int64
-	for i := len(comebacks) - 1; i >= 0; i-- {
-		if c := comebacks[i]; c.number > after && c.number <= last && uint64(c.position) <= through {
+	for _, c := range comebacks {
+		if c.number <= last && uint64(c.position) <= through {
 			positions = append(positions, c.position)
 		}
 	}

@@ -47,21 +47,12 @@ func (b *Books) Gap(ctx context.Context, member string, cursor uint64, past Past
 
 // gap returns the positions of all those trades, in order. Among them is the member's own half of any void or adjustment whose other half is such a trade.
 func (b *Books) gap(v *view, member string, cursor uint64, past Past) ([]int64, error) {
-	returned, err := v.returnedBehind(int64(cursor))
+	returned, err := v.returnedTrades()
 	if err != nil {
 		return nil, err
 	}
-	trades, err := v.tradesAt(returned...)
-	if err != nil {
-		return nil, err
-	}
-	var positions []int64
-	halves := halvesAmong(trades)
-	for _, t := range trades {
-		if t.author == optional(member) || t.counterparty == optional(member) {
-			positions = append(positions, t.position)
-		}
-	}
+	positions := passedBy(cursor, returned.named[member])
+	halves := passedBy(cursor, returned.halves[member], returned.halves[anyParty])
 	if cursor < past.End {
 		doubtful, err := v.ownWithin(member, past.WrittenOff, cursor)
 		if err != nil {
@@ -80,26 +71,21 @@ func (b *Books) gap(v *view, member string, cursor uint64, past Past) ([]int64, 
 	return slices.Compact(positions), err
 }
 
-// returnedBehind returns the positions of the trades, up to a cursor, that were posted once the books had reached it.
-func (v *view) returnedBehind(cursor int64) (positions []int64, _ error) {
-	comebacks, err := v.comebacks()
-	for _, c := range comebacks {
-		if c.position <= cursor && c.postedAt >= cursor {
-			positions = append(positions, c.position)
-		}
-	}
-	return positions, err
-}
-
-// ownWithin returns the positions of a member's trades that lie in some spans, and before a cursor.
-func (v *view) ownWithin(member string, spans []client.Span, cursor uint64) (all []int64, _ error) {
+// ownWithin returns the positions of a member's trades that lie in some spans, which are in order, and before a cursor.
+func (v *view) ownWithin(member string, spans []client.Span, cursor uint64) (all []int64, err error) {
+	var own []int64
+	var listedTo int64 // own is of the stretch that ends here
 	for _, span := range spans {
 		for first, last := range stretches(span.First-1, min(span.Last, max(cursor, 1)-1), stretchBits) {
-			own, err := v.ownPositions(member, first, last)
-			if err != nil {
-				return nil, err
+			if first > listedTo {
+				listedTo = lastOf(first >> stretchBits)
+				if own, err = v.ownPositions(member, first, listedTo); err != nil {
+					return nil, err
+				}
 			}
-			all = append(all, own...)
+			from, _ := slices.BinarySearch(own, first)
+			to, _ := slices.BinarySearch(own, last+1)
+			all = append(all, own[from:to]...)
 		}
 	}
 	return all, nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
 	"tidewater.example/sealed/office"
@@ -49,6 +50,34 @@ func TestADeadOfficesTransactionKeepsNoOtherOut(t *testing.T) {
 	if !opened || err == nil {
 		t.Errorf("the next office opened: %v; the dead one's transaction ended with %v", opened, err)
 	}
+}
+
+// The session's connection stays alive here, as it does behind a pooler.
+func TestAnOfficeThatDiedInACopyKeepsNoOtherOut(t *testing.T) {
+	t.Parallel()
+	m, database := markettest.New(t, names...), markettest.Databases["PostgreSQL"](t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var opening error
+	err := open(t, database, m).WhileCopying(ctx, func() {
+		var next *books.Books
+		if next, opening = books.Open(ctx, database, m.Roster.Ledger); opening == nil {
+			next.Close()
+		}
+	})
+	if opening != nil || err == nil {
+		t.Errorf("the next office's opening ended with %v, and the dead one's transaction with %v", opening, err)
+	}
+}
+
+func TestTablesWithRowSecurityTakeABacklog(t *testing.T) {
+	t.Parallel()
+	m, database := markettest.New(t, names...), markettest.Databases["PostgreSQL"](t)
+	must(t, open(t, database, m).Exec(`CREATE ROLE plain; GRANT ALL ON ALL TABLES IN SCHEMA public TO plain;
+		ALTER TABLE trades ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON trades TO plain USING (true) WITH CHECK (true)`))
+	b := open(t, database+"&role=plain", m)
+	trades := junk(m, 100).trades
+	must(t, b.Commit(t.Context(), trades, make([]deal.Verdict, len(trades))))
 }
 
 func TestAMembersYearByTheMinuteIsNotHeldWhole(t *testing.T) {

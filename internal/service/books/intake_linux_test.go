@@ -176,6 +176,7 @@ func BenchmarkFollow(b *testing.B) {
 			if slices.Sort(waits); len(waits) > 0 {
 				b.ReportMetric(float64(waits[len(waits)/2].Milliseconds()), "p50-ms")
 				b.ReportMetric(float64(waits[len(waits)*99/100].Milliseconds()), "p99-ms")
+				b.ReportMetric(float64(waits[len(waits)-1].Milliseconds()), "max-ms")
 			}
 		})
 	}

@@ -5,10 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/energy"
-	"tidewater.example/sealed/internal/net/officeapi"
 )
 
 // A list is the rows that one range of an index should give. The table sums holds the sum of their
@@ -110,25 +108,6 @@ func (v *view) added(r row, first, last int64, each func()) error {
 	return v.checkSum(sum, whole, whole.minor)
 }
 
-// leftOut returns the trades that count for nothing: those that are refused or junk, and those that the books lack.
-func (v *view) leftOut() (refused []int64, lacked officeapi.Set, _ error) {
-	var position, sum int64
-	var kind string
-	var lost []client.Span
-	err := v.query(`SELECT position, kind FROM trades WHERE kind IN ('refused', 'malformed', 'written_off')`, nil, []any{&position, &kind}, func() {
-		sum = plus(sum, checksumOf(&position, &kind))
-		if kind == string(energy.KindWrittenOff) {
-			lost = append(lost, client.Span{First: uint64(position), Last: uint64(position)})
-		} else {
-			refused = append(refused, position)
-		}
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return refused, lacked.With(lost...), v.checkSum(sum, leftOutList, 0)
-}
-
 // rowsAt returns the rows that a table has at some positions. blank says which table that is.
 func rowsAt[R any, P interface {
 	*R
@@ -159,6 +138,15 @@ func (v *view) tradesAt(positions ...int64) ([]trade, error) {
 	return trades, nil
 }
 
+// changesAt returns the rows of changes at some different positions, each of which must have one.
+func (v *view) changesAt(positions []int64) (map[int64]change, error) {
+	changes, err := rowsAt(v, change{}, positions)
+	if err == nil && len(changes) != len(positions) {
+		return nil, v.damaged("changes lacks the row of a trade")
+	}
+	return changes, err
+}
+
 // salesOf returns, by position, the sale of each trade that has one. That of a repeated acceptance is its first's.
 func (v *view) salesOf(trades []trade) (map[int64]sale, error) {
 	sales := make(map[int64]sale, len(trades))
@@ -179,13 +167,20 @@ func (v *view) salesOf(trades []trade) (map[int64]sale, error) {
 		if err != nil {
 			return nil, err
 		}
+		var repeated [][]byte
+		for _, t := range ofKind {
+			if found[t.position].position == 0 && kind == deal.KindDeal {
+				repeated = append(repeated, t.deal)
+			}
+		}
+		firsts, err := v.findDeals(repeated)
+		if err != nil {
+			return nil, err
+		}
 		for _, t := range ofKind {
 			sold := found[t.position]
-			if sold.position == 0 && kind == deal.KindDeal {
-				sold, err = v.findDeal(t.deal)
-			}
-			if err != nil {
-				return nil, err
+			if first := firsts[string(t.deal)]; sold.position == 0 && first != nil {
+				sold = *first
 			}
 			if sold.position == 0 || sold.position > t.position {
 				return nil, v.damaged("the sale of trade %d is missing", t.position)
@@ -205,6 +200,20 @@ func (v *view) findDeal(id []byte) (found sale, _ error) {
 		}
 	})
 	return found, err
+}
+
+// findDeals is findDeal for many, by their IDs.
+func (v *view) findDeals(ids [][]byte) (map[string]*sale, error) {
+	const together = 512
+	found := make(map[string]*sale, len(ids))
+	var sold sale
+	for part := range slices.Chunk(ids, together) {
+		condition, argument := v.dialect.amongDeals(part)
+		if _, err := v.rows(&sold, condition, []any{argument}, func() { found[string(sold.deal)] = new(sold) }); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
 }
 
 // ownTogether is how many of a member's trades are read at once.

@@ -12,15 +12,15 @@ func (b *Books) Losses(ctx context.Context, through uint64) (losses []officeapi.
 		return nil, err
 	}
 	err := b.read(ctx, func(v *view) (err error) {
-		losses, err = v.lacked(through)
+		losses, err = b.losses(v, through)
 		return err
 	})
 	return losses, err
 }
 
-// lacked returns the spans of written-off trades, up to a position, that the books have not read. It joins the earliest if they are too many.
-func (v *view) lacked(through uint64) ([]officeapi.Loss, error) {
-	_, lacked, err := v.leftOut()
+// losses returns the spans of written-off trades, up to a position, that the books have not read. It joins the earliest if they are too many.
+func (b *Books) losses(v *view, through uint64) ([]officeapi.Loss, error) {
+	lacked, err := b.lacks(v)
 	if err != nil {
 		return nil, err
 	}
@@ -28,13 +28,17 @@ func (v *view) lacked(through uint64) ([]officeapi.Loss, error) {
 	if extra := len(spans) - officeapi.MaxLosses; extra > 0 {
 		spans = append(officeapi.Set{{First: spans[0].First, Last: spans[extra].Last}}, spans[extra+1:]...)
 	}
+	var positions []int64
+	for _, span := range spans {
+		positions = append(positions, int64(span.First), int64(span.Last))
+	}
+	ends, err := v.tradesAt(positions...)
+	if err != nil {
+		return nil, err
+	}
 	losses := make([]officeapi.Loss, len(spans))
 	for i, span := range spans {
-		ends, err := v.tradesAt(int64(span.First), int64(span.Last))
-		if err != nil {
-			return nil, err
-		}
-		losses[i] = officeapi.Loss{Last: span.Last, FromMs: uint64(ends[0].timeMs), UntilMs: uint64(ends[1].timeMs)}
+		losses[i] = officeapi.Loss{Last: span.Last, FromMs: uint64(ends[2*i].timeMs), UntilMs: uint64(ends[2*i+1].timeMs)}
 	}
 	return losses, nil
 }

@@ -43,7 +43,7 @@ func positionsBetween(own []uint32, first, last int64) (positions []int64) {
 	return positions
 }
 
-// allVoids is the name of the list of every void, which no member can have. See halvesWithin.
+// allVoids is the name of the list of every void, which no member can have. It is part of version 4 of the tables, and releases up to 0.4.1 read it.
 const allVoids = "#voids"
 
 // members returns the names in whose lists a trade is.
@@ -97,16 +97,52 @@ type recentMembers struct{ atomic.Pointer[memberIndex] }
 
 // add enters a trade, unless its stretch is stored. That may be before it is committed, since nobody asks past the books' position.
 func (m *recentMembers) add(t *trade) {
-	x, number := m.Load(), t.position>>stretchBits
+	if s := m.of(t.position >> stretchBits); s != nil {
+		s.add(t)
+	}
+}
+
+// of returns a stretch, which it makes if need be, or nil if that is stored.
+func (m *recentMembers) of(number int64) *stretch {
+	x := m.Load()
 	if number < x.stored {
-		return
+		return nil
 	}
 	if x.recent[number] == nil {
 		x = &memberIndex{x.stored, maps.Clone(x.recent)}
 		x.recent[number] = &stretch{lists: make(map[string][]uint32)}
 		m.Store(x)
 	}
-	x.recent[number].add(t)
+	return x.recent[number]
+}
+
+// addReturned enters trades that lie before those of their lists. It copies each list once, and not for each trade.
+func (m *recentMembers) addReturned(trades []trade) {
+	for k, offsets := range offsetsByList(trades) {
+		if s := m.of(k.stretch); s != nil {
+			s.mu.Lock()
+			s.lists[k.member] = sortedOnce(slices.Concat(s.lists[k.member], offsets))
+			s.entries += len(offsets)
+			s.mu.Unlock()
+		}
+	}
+}
+
+// A listKey names one member's list of one stretch.
+type listKey struct {
+	stretch int64
+	member  string
+}
+
+func offsetsByList(trades []trade) map[listKey][]uint32 {
+	offsets := make(map[listKey][]uint32)
+	for _, t := range trades {
+		for _, member := range t.members() {
+			k := listKey{t.position >> stretchBits, member}
+			offsets[k] = append(offsets[k], offsetOf(t.position))
+		}
+	}
+	return offsets
 }
 
 // release forgets the first recent stretch, which has been stored.

@@ -58,8 +58,7 @@ func (m *metrics) noteCall(ctx context.Context, urlPath string, began time.Time,
 	}
 }
 
-// countLacking keeps the count of the trades that the books lack, until the context ends. It reads
-// the rows of all refused trades too, so it runs only as often as the office asks for the lost ones.
+// countLacking keeps the count of the trades that the books lack, until the context ends.
 func (s *server) countLacking(ctx context.Context) error {
 	for {
 		if spans, err := s.books.lostSpans(ctx); err == nil { // the probe of the database reports a failure

@@ -55,7 +55,7 @@ func (e *edit) mendReturns() error {
 		if err != nil {
 			return err
 		}
-		if err := e.listReturned(&trades[0]); err != nil {
+		if err := e.listReturned(trades[0]); err != nil {
 			return err
 		}
 		if trades[0].author != deal.Office {

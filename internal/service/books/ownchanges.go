@@ -17,56 +17,52 @@ var aloneList = list{name: "alone"}
 
 func (c *change) toOneParty() bool { return c.alone != 0 && c.sentTo != "" }
 
-// ownChanges returns, by deal, the changes that matter to a member's deals in some closings. Those of other deals may be among them.
-// It returns nil while rows are unchecked.
-func (b *Books) ownChanges(ctx context.Context, member string, closings ...closing) (map[string][]change, error) {
-	var last uint64
-	for _, c := range closings {
-		last = max(last, c.asOf)
-	}
-	var ofDeal map[string][]change
-	err := b.read(ctx, func(v *view) error {
-		if v.trusting {
-			return nil
-		}
-		var c change
-		ofDeal = make(map[string][]change)
-		sum, err := v.rows(&c, `alone = 1 AND sent_to IS NOT NULL`, nil, func() { ofDeal[string(c.deal)] = append(ofDeal[string(c.deal)], c) })
-		if err != nil {
-			return err
-		}
-		return v.checkSum(sum, aloneList, 0)
-	})
-	if err != nil || ofDeal == nil {
-		return nil, err
-	}
-	for first, last := range stretches(0, last, stretchBits) {
-		err := b.read(ctx, func(v *view) error {
-			own, err := v.ownPositions(member, first, last)
-			known := newKnownChanges(closings...)
+// readOwn goes through the member's trades. It finds the changes that matter to its deals in the bill's closings, and counts its refused trades.
+func (r *bill) readOwn(ctx context.Context) error {
+	for first, last := range stretches(0, max(r.closed.asOf, r.corrected.asOf), stretchBits) {
+		err := r.books.read(ctx, func(v *view) error {
+			own, err := v.ownPositions(r.member, first, last)
+			known := newKnownChanges(r.closed, r.corrected)
 			for positions := range slices.Chunk(own, ownTogether) {
 				if err == nil {
-					err = v.addChangesAt(ofDeal, positions, known)
+					err = r.takeOwn(v, positions, known)
 				}
 			}
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	for id, changes := range ofDeal {
-		ofDeal[id] = decisive(changes, closings...)
+	for id, changes := range r.own {
+		r.own[id] = decisive(changes, r.closed, r.corrected)
 	}
-	return ofDeal, nil
+	return nil
 }
 
-// addChangesAt adds the changes that some trades make, with the other halves of those that need one.
-func (v *view) addChangesAt(ofDeal map[string][]change, positions []int64, known *knownChanges) error {
+func (r *bill) takeOwn(v *view, positions []int64, known *knownChanges) error {
 	trades, err := v.tradesAt(positions...)
 	if err != nil {
 		return err
 	}
+	for _, t := range trades {
+		kind := energy.Kind(t.kind)
+		if (kind == energy.KindRefused || kind == energy.KindMalformed) && r.closed.has(t.position) {
+			r.summary.Refused++
+		}
+	}
+	alone, err := r.books.aloneFor(v, trades)
+	if err != nil {
+		return err
+	}
+	for _, c := range alone {
+		r.own[string(c.deal)] = append(r.own[string(c.deal)], c)
+	}
+	return v.addChangesOf(r.own, trades, known)
+}
+
+// addChangesOf adds the changes that some trades make, with the other halves of those that need one.
+func (v *view) addChangesOf(ofDeal map[string][]change, trades []trade, known *knownChanges) error {
 	sales, err := v.salesOf(trades)
 	if err != nil {
 		return err
@@ -78,15 +74,12 @@ func (v *view) addChangesAt(ofDeal map[string][]change, positions []int64, known
 			changing = append(changing, t.position)
 		}
 	}
-	changes, err := rowsAt(v, change{}, changing)
+	changes, err := v.changesAt(changing)
 	if err != nil {
 		return err
 	}
 	for _, position := range changing {
-		own, found := changes[position]
-		if !found {
-			return v.damaged("changes lacks the row of trade %d", position)
-		}
+		own := changes[position]
 		halves, err := v.otherHalves(&own, known)
 		if err != nil {
 			return err

@@ -122,47 +122,37 @@ func (v *view) storedList(stretch int64, member string) (offsets []uint32, _ err
 		offsets = p.list()
 	}
 	// Only a return changes a row. If that write was lost, the old row matches its checksum and lacks the trade.
-	returned, err := v.returnedTo(stretch)
-	for _, t := range returned {
-		if _, listed := slices.BinarySearch(offsets, offsetOf(t.position)); !listed && slices.Contains(t.members(), member) {
-			return nil, v.damaged("parties lacks trade %d", t.position)
+	returned, err := v.returnedTrades()
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range returned.named[member] {
+		if c.position>>stretchBits != stretch {
+			continue
+		}
+		if _, listed := slices.BinarySearch(offsets, offsetOf(c.position)); !listed {
+			return nil, v.damaged("parties lacks trade %d", c.position)
 		}
 	}
-	return offsets, err
+	return offsets, nil
 }
 
-// returnedTo returns the trades of a stretch that have come back.
-func (v *view) returnedTo(stretch int64) ([]trade, error) {
-	if v.returned == nil {
-		comebacks, err := v.comebacks()
-		if err != nil {
-			return nil, err
+// listReturned adds some trades that have returned to their members' lists, if their stretches are stored.
+func (v *view) listReturned(trades ...trade) error {
+	for k, offsets := range offsetsByList(trades) {
+		if k.stretch >= v.members.stored {
+			continue
 		}
-		v.returned = make(map[int64][]int64)
-		for _, c := range comebacks {
-			v.returned[c.position>>stretchBits] = append(v.returned[c.position>>stretchBits], c.position)
-		}
-	}
-	return v.tradesAt(v.returned[stretch]...)
-}
-
-// listReturned adds a trade that has returned to its members' lists, if their stretch is stored.
-func (v *view) listReturned(t *trade) error {
-	stretch := t.position >> stretchBits
-	if stretch >= v.members.stored {
-		return nil
-	}
-	for _, member := range t.members() {
-		before, err := v.partyAt(stretch, member)
+		before, err := v.partyAt(k.stretch, k.member)
 		if err != nil {
 			return err
 		}
 		own, rows := &before, []row{&before}
-		if before.member != member {
-			own = &party{stretch: stretch, member: member, next: before.next}
-			before.next, rows = member, append(rows, own)
+		if before.member != k.member {
+			own = &party{stretch: k.stretch, member: k.member, next: before.next}
+			before.next, rows = k.member, append(rows, own)
 		}
-		own.setList(withOffset(own.list(), offsetOf(t.position)))
+		own.setList(sortedOnce(append(own.list(), offsets...)))
 		const replacing = " ON CONFLICT (stretch, member) DO UPDATE SET next = excluded.next, offsets = excluded.offsets, checksum = excluded.checksum"
 		if err := v.insertRows(rows, replacing); err != nil {
 			return err

@@ -175,7 +175,7 @@ func (b *Books) correct(ctx context.Context, source Source, t *client.Trade) err
 	case kind == verdict.Kind:
 		return nil
 	case !t.WrittenOff:
-		return b.repost(ctx, t, &verdict, roster)
+		return b.repost(ctx, []*client.Trade{t}, []deal.Verdict{verdict}, roster)
 	case kind == energy.KindOther: // it may have been an adjustment, so the books lack it, though inboxes still list it
 		lacked := stored[0]
 		lacked.kind = string(energy.KindWrittenOff)

@@ -2,10 +2,9 @@ package books
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"iter"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,10 @@ const (
 	retryGap = 5 * time.Second
 	// retryWait is how long a statement waits for the try that it has called for.
 	retryWait = 3 * time.Second
+	// returnedTogether and returnedTogetherBytes bound the recovered trades of one transaction, for which new trades wait, and their bodies.
+	returnedTogether, returnedTogetherBytes = 2048, 32 << 20
+	// returnedWait is for how long a recovered trade waits for others that may go with it.
+	returnedWait = time.Second
 )
 
 // returns counts the rewrites, such as the postings of trades that have returned. They change old rows, so an answer
@@ -59,28 +62,6 @@ func (r *returns) steady(answer func() error) error {
 
 var errUnsteady = code.Unavailable.Errorf("a written-off trade was recovered while this answer was made; discard it, and ask again")
 
-// A comeback is a row of returns. It records that a written-off trade was posted after all, so that inboxes and watches
-// can be told of what lies behind their cursors. No statement depends on it.
-type comeback struct {
-	position, postedAt int64 // the trade's, and that of the books at the time
-	number             int64 // it rises in the order of posting
-}
-
-func (*comeback) table() string                               { return "returns" }
-func (c *comeback) fields() []any                             { return []any{&c.position, &c.postedAt, &c.number} }
-func (*comeback) enter(checksum int64, add func(list, int64)) { add(returnsList, checksum) }
-
-// comebacks returns them all, the latest first.
-func (v *view) comebacks() (all []comeback, _ error) {
-	var c comeback
-	sum, err := v.rows(&c, `true`, nil, func() { all = append(all, c) })
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(all, func(a, b comeback) int { return cmp.Compare(b.number, a.number) })
-	return all, v.checkSum(sum, returnsList, 0)
-}
-
 // A RangeSource is a Source that can go back for some positions.
 type RangeSource interface {
 	Source
@@ -91,14 +72,47 @@ type RangeSource interface {
 // rebuilt by now. The others stay as they are, and so do those that the source fails on.
 func (b *Books) RetryLost(ctx context.Context, source RangeSource) error {
 	lost, err := b.lostSpans(ctx)
-	for i := 0; err == nil && i < len(lost); i++ {
-		for t, failure := range source.SettleRange(ctx, client.Range{From: lost[i].First, To: lost[i].Last, Proofs: true}) {
-			if failure == nil && err == nil && !t.WrittenOff {
-				err = b.postReturned(ctx, source, t)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	recovered := make(chan *client.Trade)
+	reading.Go(func() {
+		defer close(recovered)
+		for _, span := range lost {
+			for t, failure := range source.SettleRange(ctx, client.Range{From: span.First, To: span.Last, Proofs: true}) {
+				if failure == nil && !t.WrittenOff && send(ctx, recovered, t) != nil {
+					return
+				}
 			}
 		}
+	})
+	for first := range recovered {
+		if err := b.postReturned(ctx, source, gather(first, recovered)); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// gather returns a recovered trade with those that follow it soon. Each rewrite spoils the statements that are under way, so there must be few.
+func gather(first *client.Trade, later <-chan *client.Trade) []*client.Trade {
+	trades, size, due := []*client.Trade{first}, len(first.Body), time.After(returnedWait)
+	for len(trades) < returnedTogether && size < returnedTogetherBytes {
+		select {
+		case t, more := <-later:
+			if !more {
+				return trades
+			}
+			trades, size = append(trades, t), size+len(t.Body)
+		case <-due:
+			return trades
+		}
+	}
+	return trades
 }
 
 func (b *Books) lostSpans(ctx context.Context) (spans []client.Span, _ error) {
@@ -106,22 +120,23 @@ func (b *Books) lostSpans(ctx context.Context) (spans []client.Span, _ error) {
 		return nil, err
 	}
 	err := b.read(ctx, func(v *view) (err error) {
-		_, spans, err = v.leftOut()
+		spans, err = b.lacks(v)
 		return err
 	})
 	return spans, err
 }
 
-func (b *Books) postReturned(ctx context.Context, source Source, t *client.Trade) error {
-	roster, err := source.RosterFor(ctx, t)
+// postReturned takes trades that are in order.
+func (b *Books) postReturned(ctx context.Context, source Source, trades []*client.Trade) error {
+	roster, err := source.RosterFor(ctx, trades[len(trades)-1]) // it covers the earlier ones too
 	if err != nil {
-		return nil // it stays written off until the next try
+		return nil // they stay written off until the next try
 	}
-	verdict, err := deal.Judge(t, roster)
+	verdicts, err := new(deal.BatchJudge).Judge(trades, roster)
 	if err != nil {
 		return err
 	}
-	return b.repost(ctx, t, &verdict, roster)
+	return b.repost(ctx, trades, verdicts, roster)
 }
 
 // rewrite runs an edit that changes what the tables say of earlier trades. The totals are then made anew, and never mended.
@@ -137,48 +152,71 @@ func (b *Books) rewrite(ctx context.Context, do func(*edit) error) error {
 	})
 }
 
-// repost adds the rows of a trade that the books have passed, and of which they have only the row of trades.
-func (b *Books) repost(ctx context.Context, t *client.Trade, verdict *deal.Verdict, roster *client.Roster) error {
-	b.beforeCommit([]*client.Trade{t}, roster)
+// repost adds the rows of some trades that the books have passed, and of which they have only the rows of trades. They are in order.
+func (b *Books) repost(ctx context.Context, trades []*client.Trade, verdicts []deal.Verdict, roster *client.Roster) error {
+	b.beforeCommit(trades, roster)
+	positions := make([]int64, len(trades))
+	for i, t := range trades {
+		positions[i] = int64(t.Position)
+	}
 	return b.rewrite(ctx, func(e *edit) error {
-		stored, err := e.tradesAt(int64(t.Position))
+		stored, err := e.tradesAt(positions...)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(stored[0].id, t.ID[:]) {
-			return e.damaged("trade %d is not the ledger's", t.Position)
+		var old []row
+		var batch []*posting
+		for i, t := range trades {
+			if !bytes.Equal(stored[i].id, t.ID[:]) {
+				return e.damaged("trade %d is not the ledger's", t.Position)
+			}
+			if stored[i].kind != string(verdicts[i].Kind) { // or RetryLost and Reread have both read it
+				old, batch = append(old, &stored[i]), append(batch, newPosting(t, &verdicts[i]))
+			}
 		}
-		if stored[0].kind == string(verdict.Kind) { // RetryLost and Reread have both read it
+		if len(batch) == 0 {
 			return nil
 		}
-		if err := e.remove(&stored[0]); err != nil {
+		if err := e.remove(old...); err != nil {
 			return err
 		}
-		p, back := newPosting(t, verdict), &comeback{position: int64(t.Position), postedAt: e.head.position, number: b.returns.last.Add(1)}
+		last := b.returns.last.Add(int64(len(batch)))
+		if err := e.noteComebacks(batch, last); err != nil {
+			return err
+		}
+		named := make([]trade, len(batch))
+		for i, p := range batch {
+			named[i] = p.trade
+		}
 		e.committed = func() {
-			b.members.add(&p.trade)
-			b.returns.posted.Store(back.number)
+			b.members.addReturned(named)
+			b.returns.posted.Store(last)
 		}
-		if err := e.noteComeback(back); err != nil {
+		if err := e.listReturned(named...); err != nil {
 			return err
 		}
-		if err := e.listReturned(&p.trade); err != nil {
-			return err
-		}
-		return e.post([]*posting{p})
+		return e.post(batch)
 	})
 }
 
-// noteComeback replaces any earlier one of the same trade, which an office of version 2 may have posted as of the kind other.
-func (e *edit) noteComeback(back *comeback) error {
-	earlier, err := rowsAt(e.view, comeback{}, []int64{back.position})
+// noteComebacks numbers those of a batch up to a last one. It replaces any earlier one
+// of the same trade, which an office of version 2 may have posted as of the kind other.
+func (e *edit) noteComebacks(batch []*posting, last int64) error {
+	positions, backs := make([]int64, len(batch)), make([]row, len(batch))
+	for i, p := range batch {
+		positions[i] = p.trade.position
+		backs[i] = &comeback{position: p.trade.position, postedAt: e.head.position, number: last - int64(len(batch)-1-i)}
+	}
+	earlier, err := rowsAt(e.view, comeback{}, positions)
 	if err != nil {
 		return err
 	}
-	if old, found := earlier[back.position]; found {
-		return e.replace(&old, back)
+	for _, old := range earlier {
+		if err := e.remove(&old); err != nil {
+			return err
+		}
 	}
-	return e.insert([]row{back})
+	return e.insert(backs)
 }
 
 // retryLost runs RetryLost from time to time, and when a statement calls for it, until the context ends.

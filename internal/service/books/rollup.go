@@ -28,6 +28,9 @@ const (
 	shards = 256
 	// maxReach is the most seconds of delivery for which a row is noted in each day, and not in anyDay.
 	maxReach = 200 * 86400
+	// maxLongDays bounds the days that one roll-up adds for sales that are too long to be totalled. Any more of those are noted in
+	// anyDay, or a member could add 200 rows of days with each trade.
+	maxLongDays = 1024
 )
 
 // keepUp stores the members' lists and rolls up the totals, until the context ends.
@@ -75,6 +78,7 @@ type rollUp struct {
 	days     map[int64]*rolledDay // all that there are, by their start
 	latest   *rolledDay
 	moved    sheet // by each day's start
+	longDays int   // that were added for long sales
 }
 
 type rolledDay struct {
@@ -88,7 +92,7 @@ func (b *Books) rollUp(ctx context.Context, target uint64) (reached uint64, _ er
 	var rows []row
 	rewrites := b.returns.ended.Load()
 	err := b.returns.steady(func() error {
-		if err := b.read(ctx, func(v *view) error { return r.begin(v, target) }); err != nil {
+		if err := b.read(ctx, func(v *view) error { return r.begin(b, v, target) }); err != nil {
 			return err
 		}
 		c := &comparison{books: b, from: r.from, to: r.to, period: anyDay, saw: r.note}
@@ -112,7 +116,7 @@ func (b *Books) rollUp(ctx context.Context, target uint64) (reached uint64, _ er
 }
 
 // begin starts from nothing if the days were cut in another zone, or by other rules of this one.
-func (r *rollUp) begin(v *view, target uint64) error {
+func (r *rollUp) begin(b *Books, v *view, target uint64) error {
 	known, err := v.index()
 	if err != nil {
 		return err
@@ -123,7 +127,7 @@ func (r *rollUp) begin(v *view, target uint64) error {
 	for _, d := range known.days {
 		r.days[d.from] = &rolledDay{day: d}
 	}
-	_, lacked, err := v.leftOut()
+	lacked, err := b.lacks(v)
 	asOf := max(known.asOf, min(target, known.asOf+maxRoll))
 	r.from, r.to = known.closing, closing{asOf, lacked.UpTo(asOf)}
 	return err
@@ -167,10 +171,14 @@ func (r *rollUp) note(seen row, reach span) {
 			*runs = append(*runs, run)
 		}
 	}
-	if reach.to-reach.from > maxReach {
-		add(r.day(anyDay))
-	} else {
+	switch length, before := reach.to-reach.from, len(r.days); {
+	case length <= maxTotalledClass: // its days must exist, since they have its totals
 		r.eachDay(reach, add)
+	case length > maxReach || r.longDays >= maxLongDays:
+		add(r.day(anyDay))
+	default:
+		r.eachDay(reach, add)
+		r.longDays += len(r.days) - before
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // A tally is a bill that goes through the sales of its period.
 type tally struct {
 	*bill
-	classes []saleClass // those that have any sale
+	classes []saleClass // those that have any sale, if it is for all members
 }
 
 // A saleClass is one range of an index by delivery: see classOf.
@@ -30,8 +30,10 @@ func (b *Books) tally(ctx context.Context, p office.Period, through uint64, do f
 	}
 	return b.answer(ctx, p, through, func(r *bill) error {
 		t := &tally{bill: r}
-		if err := b.read(ctx, t.findClasses); err != nil {
-			return err
+		if p.Member == "" {
+			if err := b.read(ctx, t.findClasses); err != nil {
+				return err
+			}
 		}
 		if err := do(t); err != nil {
 			return err

@@ -37,12 +37,15 @@ type view struct {
 
 	head     head
 	sums     headSums
+	secured  sql.NullBool     // see mayCopy
 	era      era              // of a view that reads
 	posted   []*posting       // see latestTrades
 	prepared *preparedQueries // unless nil, it has the view's queries
 	members  *memberIndex
-	wary     map[string]int    // the books', for a view that writes
-	returned map[int64][]int64 // see returnedTo
+	wary     map[string]int // the books', for a view that writes
+
+	knownComebacks *knownComebacks
+	comebackIndex  *comebackIndex // see returnedTrades
 }
 
 // An effort counts what the database has been asked for. The tests hold each answer's cost against it.
@@ -69,7 +72,8 @@ func (b *Books) transact(ctx context.Context, db *sql.DB, silence time.Duration,
 	defer cancel()
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
-	v := &view{ctx: watched, dialect: b.dialect, members: b.members.Load(), wary: b.wary, effort: &b.effort, progress: func() { watchdog.Reset(silence) }}
+	v := &view{ctx: watched, dialect: b.dialect, members: b.members.Load(), wary: b.wary, effort: &b.effort, knownComebacks: &b.comebacks}
+	v.progress = func() { watchdog.Reset(silence) }
 	if db == b.readers {
 		v.prepared = b.prepared
 	}
