@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -43,6 +44,8 @@ import (
 // a minute, six cores and 8 GB. `make test-office` turns it on. See journal/hearing-at-the-office.md.
 var (
 	hearingRate = flag.Int("hearing-rate", 0, "time each stage of hearing at so many deals a second")
+	arrivalTime = flag.Duration("arrivals", phaseLength, "the time within which a lost office's members dial")
+	crowdsUnder = flag.String("crowds-under", "env", "a command that runs the members, such as taskset, so that they leave the office its cores")
 	openingCost = flag.Duration("opening", 50*time.Microsecond, "the CPU time that stands for opening one trade")
 )
 
@@ -69,6 +72,7 @@ func TestMain(m *testing.M) {
 type timetable struct {
 	Began    time.Time
 	PerBlock uint64
+	Arrivals time.Duration
 }
 
 func (t timetable) due(position uint64) time.Time {
@@ -243,7 +247,7 @@ func playCrowd() {
 	if part.Late {
 		owed.Add(len(dials))
 		for _, dial := range dials {
-			time.AfterFunc(time.Until(table.Began)+phaseLength+rand.N(phaseLength), func() { dial() })
+			time.AfterFunc(time.Until(table.Began)+phaseLength+rand.N(table.Arrivals), func() { dial() })
 		}
 	}
 	owed.Wait()
@@ -257,7 +261,7 @@ func TestHearingAtAnOfficeAlone(t *testing.T) {
 	}
 	daemon.PaceOfficesCollector()
 	daemon.RelaxTimers()
-	table := timetable{PerBlock: uint64(float64(*hearingRate) * blockEvery.Seconds())}
+	table := timetable{PerBlock: uint64(float64(*hearingRate) * blockEvery.Seconds()), Arrivals: *arrivalTime}
 	total := table.PerBlock * uint64(time.Duration(len(phases))*phaseLength/blockEvery)
 	g := newGrid(t, 20_000*29*86400)
 	deals, owed := unevenDeals(g, int(total), table.PerBlock)
@@ -282,7 +286,8 @@ func TestHearingAtAnOfficeAlone(t *testing.T) {
 	var toCrowds []*json.Encoder
 	var fromCrowds []*json.Decoder
 	for kind := range settled + 1 {
-		crowd := exec.Command(os.Args[0], crowdArgument)
+		command := append(strings.Fields(*crowdsUnder), os.Args[0], crowdArgument)
+		crowd := exec.Command(command[0], command[1:]...)
 		in, _ := crowd.StdinPipe()
 		out, _ := crowd.StdoutPipe()
 		crowd.Stderr = os.Stderr
