@@ -32,7 +32,7 @@ func NewLoneFeed(b *Books, files *proofs.Writer, dir string, names map[client.Pu
 	})
 	k := &keeper{books: b, files: files, disk: disk.OS, dir: dir, tips: ledger, log: slog.Default()}
 	b.BeforeCommit(k.put)
-	return &LoneFeed{&feed{books: b, tips: ledger, keeper: k, log: k.log, paging: semaphore.NewWeighted(int64(scanners))}, names}
+	return &LoneFeed{&feed{books: b, tips: ledger, keeper: k, log: k.log, paging: semaphore.NewWeighted(b.pagers())}, names}
 }
 
 func (f *LoneFeed) Run(ctx context.Context) error { return f.run(ctx) }
