@@ -16,7 +16,8 @@
 //
 // A gateway cuts its waiting trades at each multiple of its beat on the wall clock, so gateways cut together
 // without talking to each other. It cuts a full batch sooner if half of another waits behind it. It sends the
-// certificates of one beat together, the newest first.
+// certificates of one beat together, the newest first. An epoch has one further cut, as soon as seven eighths as many
+// trades have come as its predecessor's closing refused.
 //
 // The beat is 100, 200 or 400 ms. A gateway times each beat until its block, and subtracts the least such time of
 // the epoch, which leaves the time spent in work and queues. The beat doubles when even the least of the last six
