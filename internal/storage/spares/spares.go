@@ -57,6 +57,11 @@ type Store struct {
 
 	bytes, dropped atomic.Int64
 
+	// An append holds its gateway's turn throughout, and lets go of mu while it closes or opens a log. That takes
+	// three syncs, and a new round brings it upon all gateways at once.
+	turns     sync.Map     // a *sync.Mutex for each gateway
+	appending sync.RWMutex // which Close locks
+
 	mu      sync.Mutex
 	logs    []*spareLog                  // oldest first
 	current map[sign.PublicKey]*spareLog // by gateway, the one that is written to
@@ -241,6 +246,11 @@ func (s *Store) Put(round uint64, gateway sign.PublicKey, id batch.ID, cols []ba
 
 // append returns the log to sync, if there is one.
 func (s *Store) append(round uint64, gateway sign.PublicKey, id batch.ID, cols []batch.Column) (*spareLog, error) {
+	turn, _ := s.turns.LoadOrStore(gateway, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
+	s.appending.RLock()
+	defer s.appending.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.list(); err != nil {
@@ -290,60 +300,6 @@ func (s *Store) held(id batch.ID) (seats quorum.Seats) {
 		}
 	}
 	return seats
-}
-
-// prepare leaves a gateway a current log of a round, with room for so many bytes. s.mu is held.
-func (s *Store) prepare(round uint64, gateway sign.PublicKey, size int64) error {
-	if l := s.current[gateway]; l != nil && (l.round < round || l.bytes >= min(s.room/logsInCap, maxSpareLog)) {
-		_ = s.finish(l) // it is reported to those who wait for its sync
-	}
-	if s.current[gateway] == nil {
-		s.lookAtDisk()
-	}
-	if size > s.room {
-		s.dropped.Add(size)
-		return fmt.Errorf("%d bytes of spare columns are over the cap of %d", size, s.room)
-	}
-	if err := s.makeRoom(gateway, size); err != nil {
-		s.dropped.Add(size)
-		return err
-	}
-	if s.current[gateway] != nil {
-		return nil
-	}
-	if !s.made {
-		if err := disk.MakeDir(s.fs, s.dir); err != nil {
-			return err
-		}
-	}
-	l := &spareLog{number: s.next, round: round, gateway: gateway, records: make(map[batch.ID][]spareRecord)}
-	var marker segment.Marker
-	rand.Read(marker[:])
-	log, err := segment.Open(s.fs, s.path(l), marker, math.MaxUint32)
-	s.made = err == nil
-	if err != nil {
-		return err
-	}
-	l.log = log
-	s.logs, s.current[gateway] = append(s.logs, l), l
-	s.next++
-	return nil
-}
-
-// finish closes a log, if it is current. One that failed before it held anything is removed, so
-// that a disk which fails every write gathers no logs. s.mu is held.
-func (s *Store) finish(l *spareLog) error {
-	if s.current[l.gateway] != l {
-		return nil
-	}
-	delete(s.current, l.gateway)
-	err := l.log.Close()
-	l.log.Evict(0)
-	l.failed = err != nil
-	if l.failed && len(l.records) == 0 {
-		return errors.Join(err, s.remove(l))
-	}
-	return err
 }
 
 // lookAtDisk sets the cap. A file system that cannot say what is free leaves it at its highest. s.mu is held.
@@ -479,6 +435,8 @@ func (s *Store) Dropped() int64 { return s.dropped.Load() }
 
 // Close ends all writing.
 func (s *Store) Close() (err error) {
+	s.appending.Lock()
+	defer s.appending.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true

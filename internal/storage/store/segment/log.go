@@ -156,6 +156,13 @@ func (l *Log) AppendAll(records []byte, extents []Extent) error {
 	return nil
 }
 
+// Begin makes a segment, unless one is open, so that the next record need not wait for that. A failure is reported by Append.
+func (l *Log) Begin() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ensureSegment()
+}
+
 // ensureSegment leaves a segment open that has yet to reach the limit.
 func (l *Log) ensureSegment() {
 	for l.syncing && l.next.Offset() >= l.limit {
