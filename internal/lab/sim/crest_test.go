@@ -23,13 +23,13 @@ import (
 
 var (
 	crestSeats = flag.Int("crest-seats", 7, "the seats of the tests of a crest; 64 takes minutes")
+	crestRate  = flag.Int("crest-rate", 50, "the trades a second of the tests of a crest")
 	crestTrace = flag.Bool("crest-trace", false, "have the tests of a crest log the waits of each tenth of a second")
 )
 
 const (
-	crestSites     = 4
-	crestMembers   = 200
-	crestPerSecond = 50
+	crestSites   = 4
+	crestMembers = 200
 
 	memberRoundTrip = 50 * time.Millisecond
 )
@@ -75,7 +75,7 @@ func newCrest(t *testing.T, c *Cluster) *crest {
 		l, err := client.Connect(c.Genesis, client.Options{Roster: roster, Dial: g.sockets(i).Dial, OnCall: r.noteCall})
 		must(t, err)
 		context.AfterFunc(c.ctx, l.Close)
-		m := l.Member(keys).Via(c.Gateways[i%crestSites].Name).WithTimeout(time.Minute)
+		m := l.Member(keys).Via(c.Gateways[i%len(c.Gateways)].Name).WithTimeout(time.Minute)
 		r.members = append(r.members, m)
 		warming.Go(func() error {
 			for range tradesForANotice / crestMembers {
@@ -104,7 +104,7 @@ func (r *crest) trade() (stop func()) {
 	var saving sync.WaitGroup
 	saving.Go(func() {
 		for dice := rand.New(rand.NewPCG(1, 2)); ctx.Err() == nil; {
-			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / crestPerSecond))
+			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(*crestRate)))
 			m, s := r.members[dice.IntN(len(r.members))], &timedSave{began: time.Now()}
 			r.saves = append(r.saves, s)
 			saving.Go(func() {

@@ -99,7 +99,7 @@ type Host interface {
 	// BeginRecord durably begins the record of what the dealer signs in the sitting epoch.
 	BeginRecord(*ledger.State) error
 	// Seat gives the host its keys for the sitting epoch, or nil if it has none. It is called
-	// for each epoch, and again when the keys change. The host erases its copy.
+	// for each epoch, and again when the keys change. The host erases its copy, and must not vote before Stepped.
 	Seat(*ledger.State, *handover.Keys) error
 	// Stepped follows every step, and comes before its notes are sent.
 	Stepped() error
@@ -379,6 +379,13 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 		wipe.Stack[wipe.Medium](func() { save = k.ring.Take(out.Save) })
 		clear(out.Save)
 	}
+	// Only votes need the record and the save, which take seven syncs in a row, or up to twenty if the node sat before.
+	// A winner takes batches meanwhile. See journal/the-seconds-of-a-handover.md.
+	if out.KeysWereSaved {
+		if err := k.seat(host, s, out); err != nil {
+			return err
+		}
+	}
 	if out.NewlySeated {
 		if err := host.BeginRecord(s); err != nil {
 			return err
@@ -403,11 +410,8 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 			return code.BadConfig.Errorf("key: the volume of %s is not mounted; mount it, and start again", k.Key)
 		}
 	}
-	if epoch := s.Committee.Epoch; out.KeysChanged || k.seated != epoch+1 {
-		k.seated = epoch + 1
-		var keys *handover.Keys
-		k.inMemory(func() { keys = k.participant.Keys(epoch) })
-		if err := host.Seat(s, keys); err != nil {
+	if !out.KeysWereSaved {
+		if err := k.seat(host, s, out); err != nil {
 			return err
 		}
 	}
@@ -430,6 +434,18 @@ func (k *Keeper) act(host Host, s *ledger.State, out handover.Output) error {
 		k.send(host, s, out)
 	}
 	return nil
+}
+
+// seat gives the host its keys for the sitting epoch, unless it has them.
+func (k *Keeper) seat(host Host, s *ledger.State, out handover.Output) error {
+	epoch := s.Committee.Epoch
+	if !out.KeysChanged && k.seated == epoch+1 {
+		return nil
+	}
+	k.seated = epoch + 1
+	var keys *handover.Keys
+	k.inMemory(func() { keys = k.participant.Keys(epoch) })
+	return host.Seat(s, keys)
 }
 
 // saveKeyFile takes over content, and does nothing if that is nil.

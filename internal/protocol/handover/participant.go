@@ -33,9 +33,12 @@ type Input struct {
 type Output struct {
 	// NewlySeated says that the node has a seat in the State's epoch, and has signed
 	// nothing in it. The node must durably begin its record of what it signs before Save
-	// and KeyFile, and must sign nothing until both are durable. NewlySeated is then never
+	// and KeyFile, and must not vote until both are durable. NewlySeated is then never
 	// set for that epoch again, so a record that is missing later is known to be lost.
 	NewlySeated bool
+	// KeysWereSaved says that the new seat's keys are those of its offer, and so have long been
+	// durable. The node may then take batches and answer readers before anything else is done.
+	KeysWereSaved bool
 	// Save, if not nil, must replace the secrets file durably before anything is
 	// sent, from this Output or a later one. The caller then clears it.
 	Save []byte
@@ -190,6 +193,7 @@ func (p *Participant) takeSeat(s *State) {
 	}
 	if !t.secrets.Seated {
 		t.secrets.Seated, p.dirty, p.out.NewlySeated = true, true, true
+		p.out.KeysWereSaved = s.origin.offered(t.seat)
 	}
 	if t.secrets.Shares == nil {
 		p.beginRescue(s)
