@@ -253,3 +253,4 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [an-offers-fate](an-offers-fate.md) | One function for an offer's fate, why a refusal asks an office, and what it costs to keep a lost disk from making two deals. |
 | [doubts-of-a-migration](doubts-of-a-migration.md) | Why an upgraded office billed wrongly, and how it now keeps what it cannot derive in doubt, and makes its totals anew. |
 | [a-deals-standing](a-deals-standing.md) | How an office tells both parties where a deal stands, beside members of the release before, and what that costs. |
+| [a-members-own-cost](a-members-own-cost.md) | How an office proves one member's answer without reading everybody's withdrawals, voids and recovered trades, and what the first caller still pays. |

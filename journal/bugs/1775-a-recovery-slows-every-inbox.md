@@ -1,6 +1,6 @@
 # 1775. A recovery stops statements while it lasts, and slows every inbox afterwards
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes of 0.4.0.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `view.gap` loads the whole table `returns`, and every member's returned trades, to pick out the caller's. `postReturned` commits one trade at a time, and each commit spoils any answer under way.
 
-**Fix.** None yet, and none was tried. Returns should be listed by member, and posted in batches. The test shows only the inbox's cost.
+**Fix.** The office sorts `returns` by member in memory, once, and adds each later recovery's rows. Up to 2,048 trades are posted in one commit.
+With 11,770 trades, the empty inbox took 3 ms from the old cursor and 2 ms from the later one, and no statement failed.
 
-**Test.** `TestAMembersInboxCostsNothingForOthersRecoveredTrades`, which is expected to fail.
+**Cost.** About 100 bytes of memory for each recovered trade. A statement that is under way during one of those commits is still told to ask again.
+
+**Test.** `TestAMembersInboxCostsNothingForOthersRecoveredTrades`, `TestEachCallCostsTheSameBesideTenTimesAsManyTradesOfOthers` and `TestRecoveredTradesArePostedTogetherAndGiveTheTablesOfAnOfficeThatLackedNone`.

@@ -102,6 +102,7 @@ type runAmendments struct {
 	mu       sync.Mutex
 	asOf     int64
 	returns  int64 // see endingsOf
+	sum      int64 // of the run's changes up to asOf
 	byMember map[string][]amendment
 }
 
@@ -123,18 +124,22 @@ func (k *knownAmendments) within(v *view, member string, first, last int64) ([]a
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byMember == nil || r.returns != returns {
-		r.asOf, r.returns, r.byMember = run<<runBits-1, returns, make(map[string][]amendment)
+		r.asOf, r.returns, r.sum, r.byMember = run<<runBits-1, returns, 0, make(map[string][]amendment)
 	}
 	if r.asOf < last {
 		var c change
 		var positions []int64
 		through := min(v.head.position, (run+1)<<runBits-1)
-		err := v.added(&c, r.asOf+1, through, func() {
+		sum, err := v.rows(&c, `position > $1 AND position <= $2`, []any{r.asOf, through}, func() {
 			if c.sentTo != "" {
 				positions = append(positions, c.position)
 			}
 		})
 		if err != nil {
+			return nil, err
+		}
+		sum = plus(sum, r.sum)
+		if err := v.checkSum(sum, byPosition(&c, first), run); err != nil {
 			return nil, err
 		}
 		slices.Sort(positions)
@@ -145,7 +150,7 @@ func (k *knownAmendments) within(v *view, member string, first, last int64) ([]a
 		for party, own := range added {
 			r.byMember[party] = append(r.byMember[party], own...)
 		}
-		r.asOf = through
+		r.asOf, r.sum = through, sum
 		k.mu.Lock()
 		k.byRun.Put(run, r, 8+len(positions)+5*len(added))
 		k.mu.Unlock()
@@ -232,11 +237,15 @@ func (v *view) fellows(positions []int64, member string, through uint64) (fellow
 	if err := v.halvesOf("changes", positions, found); err != nil {
 		return nil, err
 	}
+	sought := make(map[int64]bool, len(positions))
+	for _, position := range positions {
+		sought[position] = true
+	}
 	var all []int64
 	for _, changes := range found {
 		for _, c := range changes {
 			all = append(all, c.position)
-			isFellow := slices.ContainsFunc(changes, func(other change) bool { return other.kind == c.kind && slices.Contains(positions, other.position) })
+			isFellow := slices.ContainsFunc(changes, func(other change) bool { return other.kind == c.kind && sought[other.position] })
 			if isFellow && uint64(c.position) <= through && (member == "" || string(c.sentTo) == member) {
 				fellows = append(fellows, c.position)
 			}
@@ -246,7 +255,7 @@ func (v *view) fellows(positions []int64, member string, through uint64) (fellow
 	due, err := v.amendmentsAt(all)
 	for party, own := range due {
 		for _, a := range own {
-			if slices.Contains(positions, a.place) && uint64(a.again) <= through && (member == "" || party == member) {
+			if sought[a.place] && uint64(a.again) <= through && (member == "" || party == member) {
 				fellows = append(fellows, a.again)
 			}
 		}

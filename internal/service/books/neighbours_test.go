@@ -14,6 +14,7 @@ import (
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
+	"tidewater.example/sealed/internal/service/books/watchers"
 	"tidewater.example/sealed/office"
 )
 
@@ -73,8 +74,10 @@ func crowded(t *testing.T, database string, rounds int) (_ *books.Books, calls m
 		"items":       func() error { return second(b.Items(ctx, june, b.Position(), ignore)) },
 		"corrections": func() error { return second(b.Corrections(ctx, closed, b.Position(), ignore)) },
 		"inbox":       func() error { return second(b.Inbox(ctx, "cho", office.Query{}, b.Position())) },
+		"amended":     func() error { return second(b.Amended(ctx, "cho", office.Query{After: 5}, nil, b.Position())) },
 		"losses":      func() error { return second(b.Losses(ctx, b.Position())) },
 		"gap":         func() error { return second(b.Gap(ctx, "cho", lost.Last, past)) },
+		"page":        func() error { return second(b.Page(ctx, watchers.Span{Member: "cho", Through: b.Position()})) },
 		"recall":      func() error { return second(b.Recalled(ctx, "cho", lost.Last)) },
 		"acceptances": func() error { return second(b.Acceptances(ctx, "cho", deals, b.Position())) },
 		"endings":     func() error { return second(b.EndingsAndLosses(ctx, "cho", deals, b.Position())) },
