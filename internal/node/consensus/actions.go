@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/ibft"
@@ -24,6 +25,8 @@ func (e *Engine) perform(action ibft.Action) {
 		e.call(func(ctx context.Context) { e.check(ctx, a) })
 	case ibft.Store:
 		e.call(func(context.Context) { e.store(a) })
+	case ibft.Sound:
+		e.running.Go(e.sound)
 	case ibft.CatchUp:
 		e.cfg.App.Behind(a.Seat)
 	case ibft.Accuse:
@@ -36,6 +39,30 @@ func (e *Engine) send(a ibft.Send) {
 	for seat := range a.To.Each() {
 		e.cfg.Network.Send(seat, data)
 	}
+}
+
+// sound answers as soon as over half of the seats have, or no longer can.
+func (e *Engine) sound() {
+	if e.cfg.Ping == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, ibft.SoundFor)
+	defer cancel()
+	seats, began := int(e.cfg.Chain.Size()), time.Now()
+	answers := make(chan bool, seats)
+	for seat := range seats {
+		e.running.Go(func() { answers <- seat == e.cfg.Seat || e.cfg.Ping(ctx, seat) })
+	}
+	var sounded ibft.Sounded
+	for left, needed := seats, seats/2+1; 0 < needed && needed <= left; left-- {
+		if <-answers {
+			needed--
+		}
+		if needed == 0 {
+			sounded.RoundTrip = time.Since(began)
+		}
+	}
+	e.post(sounded)
 }
 
 func (e *Engine) keepSaving(last ibft.Record) {

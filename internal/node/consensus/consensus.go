@@ -35,6 +35,8 @@ type Config struct {
 	Mirror signing.Mirror
 	// Writing, if set, is called before each write of the record, and its result after that.
 	Writing func() (done func())
+	// Ping, if set, makes a round trip to a seat by the way that votes take, and reports whether it came back before ctx ended.
+	Ping func(ctx context.Context, seat int) bool
 
 	// VotesToAll is as in [ibft.Config].
 	VotesToAll bool

@@ -27,6 +27,8 @@ type Attempt struct {
 	Syncing  Time // the part of Lasted in which this dealer's record was being written
 	Work     Time // what this dealer last took to write its record, and to store a block
 
+	RoundTrip Time // to most seats, if a turn has lately timed out
+
 	Absent   quorum.Seats // had no link, or were silent, as the round began
 	Returned quorum.Seats // have spoken in it after a long silence
 
@@ -55,10 +57,10 @@ const (
 	curbGap      = 2 * longEvery   // turns with no curb, after which a seat's return is believed again
 	wastedTurns  = 2               // of bystanders, after which theirs are cut short
 	trustingWait = 3 * time.Second // the most that absent seats can justify
-	curbedWait   = 6 * time.Second // the most that a long turn gets when a seat has returned
+	curbedWait   = 6 * time.Second // the most that a long turn gets when a seat has returned, and that a round trip can justify
 )
 
-// patience has six rules:
+// patience has seven rules:
 //
 //  1. The usual wait is twice what more seats needed in their last turns than liars can account for.
 //  2. A dealer whose own work is slow expects the same of the others.
@@ -67,8 +69,9 @@ const (
 //     A wait that a block has needed goes on to the next turn.
 //  5. A proposal must come within half of the usual wait.
 //  6. While the turns of bystanders time out, seven in eight get the least wait.
+//  7. The least wait grows with the round trip to most seats.
 //
-// The last two only shorten a turn, and never an eighth one. They keep a faulty turn from growing with the blocks that it delays.
+// Rules 5 and 6 only shorten a turn, and never an eighth one. They keep a faulty turn from growing with the blocks that it delays.
 type patience struct {
 	n        quorum.Size
 	needs    Needs
@@ -132,9 +135,13 @@ func (p *patience) needed(dead quorum.Seats) Time {
 	return 0
 }
 
+// least is what every turn gets. A later round takes two round trips to a quorum. Liars are under half
+// of the seats, so they cannot make the round trip look longer than it is to some honest dealer.
+func least(roundTrip Time) Time { return max(LeastWait, min(4*roundTrip, curbedWait)) }
+
 // wary is the wait of rules 1 and 2. Past work has a bound, or one stall of one disk would give the next liar several times as long.
 func (p *patience) wary(a Attempt) Time {
-	return max(LeastWait, p.needed(0), 2*a.Syncing, min(4*a.Work, longWait))
+	return max(least(a.RoundTrip), p.needed(0), 2*a.Syncing, min(4*a.Work, longWait))
 }
 
 // usual adds rule 3. That has a bound, because in a partition the absent are honest.
@@ -168,9 +175,9 @@ func (p *patience) Wait(a Attempt) Time {
 	switch {
 	case a.Turn%longEvery == 0 || p.discounted(p.dead(a)) == 0:
 	case a.Bystander && p.wasted >= wastedTurns:
-		return LeastWait
+		return least(a.RoundTrip)
 	case a.Unproposed && !p.troubled(a) && p.carried == 0:
-		return max(LeastWait, p.usual(a)/2, 2*a.Syncing)
+		return max(least(a.RoundTrip), p.usual(a)/2, 2*a.Syncing)
 	}
 	return p.whole(a)
 }

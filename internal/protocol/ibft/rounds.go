@@ -70,6 +70,7 @@ type schedule struct {
 	unsigned [4]quorum.Seats // the seats that each of the last seals lacks
 
 	writing, storing stopwatch // the dealer's record; a block
+	sounding         sounding
 
 	spokeAt  Time
 	lastTold int
@@ -125,7 +126,7 @@ func (m *Machine) attempt() Attempt {
 	return Attempt{
 		Round: m.r, Turn: m.turn(m.r), Proposer: m.proposer(m.r),
 		Lasted: max(0, m.now-max(m.start, m.joinedAt)), Syncing: m.syncing, Work: m.schedule.writing.took + m.schedule.storing.took,
-		Absent: m.absent, Returned: m.schedule.returned,
+		RoundTrip: m.schedule.sounding.at(m.now), Absent: m.absent, Returned: m.schedule.returned,
 		Unproposed: m.proposal == nil, Bystander: m.schedule.bystanders().Has(m.proposer(m.r)),
 	}
 }
@@ -181,12 +182,14 @@ func (m *Machine) wish() int {
 	if !m.running || m.outcome != undecided {
 		return m.r
 	}
+	m.renewSounding()
 	m.wait = m.cfg.Patience.Wait(m.attempt())
 	switch {
 	case m.passed || m.judged == Bad || m.worthWaiting(m.r) > m.r:
 		m.outcome = Skipped
 	case m.due(m.start + m.wait):
 		m.outcome = TimedOut
+		m.sound()
 		if m.proposal == nil && !m.again {
 			m.schedule.silent.Add(m.proposer(m.r))
 			m.schedule.open = m.turn(m.pastTheLate())
@@ -280,6 +283,7 @@ func (m *Machine) endHeight(thisRound bool) {
 		if m.proposal != nil && m.proposal.Prepares != nil {
 			outcome = Resealed
 		}
+		m.schedule.sounding.noteSeal(m.now - m.start)
 		m.endAttempt(outcome)
 	}
 	if m.outcome == TimedOut {

@@ -44,7 +44,11 @@ type Stored struct {
 	Sealed Proven
 }
 
+// Sounded answers Sound with the time in which over half of the seats answered, this one included, or 0 if they did not.
+type Sounded struct{ RoundTrip Time }
+
 func (Received) event() {}
+func (Sounded) event()  {}
 func (Saved) event()    {}
 func (Composed) event() {}
 func (Checked) event()  {}
@@ -95,7 +99,11 @@ type Accuse struct {
 	Votes  [2]*Votes
 }
 
+// Sound times a round trip to every seat, for at most SoundFor.
+type Sound struct{}
+
 func (Send) action()    {}
+func (Sound) action()   {}
 func (Save) action()    {}
 func (Compose) action() {}
 func (Check) action()   {}
