@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
 	"tidewater.example/sealed/internal/base/wire"
 	"tidewater.example/sealed/internal/protocol/read"
 	"tidewater.example/sealed/internal/protocol/read/readtest"
@@ -24,6 +26,18 @@ var noisyEntries = flag.Int("noisy-entries", 0, "follow so many entries through 
 // followAtAPace settles 40 entries a second as they are saved, over a fast link, while each read takes as long as delay says.
 // It returns the trades' waits, the shortest first, and the number of reads.
 func (s *narrowSite) followAtAPace(t *testing.T, entries int, delay func(gateway, read int) time.Duration) (waits []time.Duration, reads int) {
+	var mu sync.Mutex
+	return s.followThrough(t, entries, func(ctx context.Context, gateway, read int) error {
+		mu.Lock()
+		wait := delay(gateway, read)
+		mu.Unlock()
+		retry.Sleep(ctx, wait)
+		return ctx.Err()
+	})
+}
+
+// followThrough is followAtAPace with a gate that each read must pass.
+func (s *narrowSite) followThrough(t *testing.T, entries int, gate func(ctx context.Context, gateway, read int) error) (waits []time.Duration, reads int) {
 	const gap = time.Second / 40
 	var mu sync.Mutex
 	count := 0
@@ -34,13 +48,9 @@ func (s *narrowSite) followAtAPace(t *testing.T, entries int, delay func(gateway
 			}
 			mu.Lock()
 			count++
-			wait := delay(i, count)
+			read := count
 			mu.Unlock()
-			select {
-			case <-time.After(wait):
-			case <-ctx.Done():
-			}
-			return ctx.Err()
+			return gate(ctx, i, read)
 		}})
 	}
 	began := time.Now()
@@ -135,4 +145,38 @@ func TestEachReadOfASettlementClaimsItsGrant(t *testing.T) {
 	if claims.Load() == 0 || bare.Load() > 0 {
 		t.Errorf("%d reads had a valid claim, and %d had none", claims.Load(), bare.Load())
 	}
+}
+
+// Gateways that yield to trades serve few reads at once, and turn away those that have waited for 6 s. They serve
+// half of what is saved here, so a stream that read in order would be behind by as long as it has run.
+func TestAStreamBehindFullGatewaysIsNotHeldUpByItsUnluckiestEntries(t *testing.T) {
+	if *noisyEntries == 0 {
+		t.Skip("only with -noisy-entries")
+	}
+	onALink(t, 8, func(t *testing.T, s *narrowSite) {
+		const atOnce, each = 2, 800 * time.Millisecond
+		var places [8]chan struct{}
+		for i := range places {
+			places[i] = make(chan struct{}, atOnce)
+		}
+		began := time.Now()
+		waits, _ := s.followThrough(t, *noisyEntries, func(ctx context.Context, gateway, _ int) error {
+			if time.Since(began) < time.Second { // the window opens
+				retry.Sleep(ctx, 50*time.Millisecond)
+				return nil
+			}
+			select {
+			case places[gateway] <- struct{}{}:
+				defer func() { <-places[gateway] }()
+				retry.Sleep(ctx, each)
+			case <-time.After(6 * time.Second):
+				return code.Overloaded.After(250*time.Millisecond, "the gateway has more than it can serve")
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+		if median, least := waits[len(waits)/2], time.Duration(len(waits)/2)*time.Second/40; median > 2*least {
+			t.Errorf("the median wait is %v, where %v would do", median, least)
+		}
+	})
 }

@@ -120,6 +120,9 @@ func runRace[T any](ctx context.Context, m *Caller, p Policy, attempt func(conte
 			if c := code.Of(o.err); c == code.TooOld || c == code.NoAuditKey {
 				return none, o.err // only a proof shows either, so no other gateway can do better
 			}
+			if r.crowdedOut(o.lane, o.err, time.Now()) {
+				return none, errCrowdedOut
+			}
 			if ctx.Err() == nil {
 				r.failed(o.lane, o.err, time.Now())
 				if r.trial && o.lane == &r.lanes[0] {

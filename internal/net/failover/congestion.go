@@ -50,6 +50,7 @@ type Congestion struct {
 	flying   []*Transfer // those that are being fetched, in the order of their admission
 	dividing bool        // an entry is being fetched in parts
 	rotation rotation
+	crowding crowding
 
 	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
 	heard   meter         // of the bytes from all gateways
@@ -73,6 +74,7 @@ type Transfer struct {
 	InParts func(context.Context) error
 
 	since    time.Time // when it, or the entry that it is part of, was first run
+	flownAt  time.Time // when it was last admitted
 	admitted chan struct{}
 	divided  bool
 	ahead    int64  // the bytes in flight when it was admitted
@@ -153,6 +155,10 @@ func (t *Transfer) runOnce(ctx context.Context, m *Caller, race func(context.Con
 	case err == nil:
 		served()
 		t.link.measure(t, m.pool.patience)
+	case err == errCrowdedOut:
+		served()
+		t.link.crowdedOut(t)
+		return errReset
 	case ctx.Err() != nil || !errors.Is(err, context.Canceled):
 	case cause == errReset:
 		return errReset
@@ -275,13 +281,13 @@ func (t *Transfer) release() {
 // admit starts the entries that fit. One that is larger than the window goes alone, and one that is much
 // larger in parts. Only one is divided at a time, since the window may grow again meanwhile.
 func (c *Congestion) admit() {
-	for len(c.queue) > 0 && (c.inFlight == 0 || c.inFlight+c.queue[0].Bytes <= c.window) {
+	for len(c.queue) > 0 && c.crowding.allows(len(c.flying)) && (c.inFlight == 0 || c.inFlight+c.queue[0].Bytes <= c.window) {
 		t := c.queue[0]
 		t.ahead, t.divided = c.inFlight, t.InParts != nil && t.Bytes > maxEntryWindows*c.window
 		switch {
 		case !t.divided:
 			c.inFlight += t.Bytes
-			c.flying, t.passedBy = append(c.flying, t), 0
+			c.flying, t.passedBy, t.flownAt = append(c.flying, t), 0, time.Now()
 		case c.dividing:
 			return
 		default:
@@ -299,6 +305,9 @@ func (c *Congestion) measure(t *Transfer, patience time.Duration) {
 	defer c.mu.Unlock()
 	call := t.winner
 	c.served, c.took = time.Now(), call.took
+	if t.isEntry() {
+		c.crowding.served(call.took)
+	}
 	if call.took <= patience {
 		for _, earlier := range c.flying[:max(slices.Index(c.flying, t), 0)] {
 			earlier.passedBy += t.Bytes

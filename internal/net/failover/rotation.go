@@ -38,7 +38,7 @@ func (r *rotation) next(l *Pool, took time.Duration) *Gateway {
 	for range all {
 		r.turn++
 		g := all[r.turn%len(all)]
-		if r.latest[g].took <= 2*median && time.Since(g.health[Settling].get().shunned) > minStay {
+		if r.latest[g].took <= 2*median && time.Since(g.health[Settling].get().shunned) > orderMemory {
 			return g
 		}
 	}

@@ -1,0 +1,84 @@
+package failover
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/sealed/api"
+	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/base/retry"
+	"tidewater.example/sealed/internal/base/testkit/bubble"
+)
+
+// A bareStream fetches entries from gateways that a function stands in for, over a link that is known to be fast.
+type bareStream struct {
+	t       *testing.T
+	member  *Caller
+	link    *Congestion
+	running sync.WaitGroup
+}
+
+func newBareStream(t *testing.T, gateways int) *bareStream {
+	l, m := bareMember()
+	for range gateways {
+		l.gateways = append(l.gateways, &Gateway{API: api.NewClientOver(nil, api.Audience{}, "")})
+	}
+	s := &bareStream{t: t, member: m, link: NewCongestion(nil)}
+	s.link.window = StreamBytes
+	return s
+}
+
+func (s *bareStream) fetch(position uint64, answer func(ctx context.Context, gateway int) error) {
+	entry := s.link.Entry(position)
+	entry.Bytes = 1000
+	attempt := func(ctx context.Context, g *Gateway) (struct{}, error) {
+		return LargeCall(ctx, s.member.pool, g, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, answer(ctx, slices.Index(s.member.pool.gateways, g))
+		})
+	}
+	s.running.Go(func() {
+		err := entry.Run(s.t.Context(), s.member, func(ctx context.Context, m *Caller) error {
+			_, err := Call(ctx, m, Policy{Duty: Settling}, attempt)
+			return err
+		})
+		if err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+func TestEntriesThatAFullGatewayHasShedGoFirstAndFewerAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const entries, wait = 64, 6 * time.Second
+		s, began := newBareStream(t, 1), time.Now()
+		var mu sync.Mutex
+		var servedAt [2 * entries]time.Duration
+		fetch := func(position int) {
+			s.fetch(uint64(position+1), func(ctx context.Context, _ int) error {
+				if time.Since(began) == 0 {
+					retry.Sleep(ctx, wait+time.Duration(position)*time.Millisecond)
+					return code.Overloaded
+				}
+				retry.Sleep(ctx, 3*time.Second)
+				mu.Lock()
+				defer mu.Unlock()
+				servedAt[position] = time.Since(began)
+				return nil
+			})
+		}
+		for position := range entries {
+			fetch(position)
+		}
+		time.Sleep(wait + 100*time.Millisecond)
+		for position := range entries {
+			fetch(entries + position)
+		}
+		s.running.Wait()
+		if earlier, later := slices.Max(servedAt[:entries/2]), slices.Min(servedAt[entries:]); later < earlier+2*time.Second {
+			t.Errorf("the first entries were served after %v, and one that came later after %v", earlier, later)
+		}
+	})
+}
