@@ -50,6 +50,7 @@ type Congestion struct {
 	flying   []*Transfer // those that are being fetched, in the order of their admission
 	dividing bool        // an entry is being fetched in parts
 	rotation rotation
+	speeds   speeds
 	crowding crowding
 
 	latency time.Duration // how long an answer takes to begin when nothing is ahead of it on the link
@@ -61,7 +62,10 @@ type Congestion struct {
 
 // NewCongestion returns the window of a new stream.
 func NewCongestion(grantClaim []byte) *Congestion {
-	return &Congestion{GrantClaim: grantClaim, window: firstWindow, rotation: rotation{latest: make(map[*Gateway]entryTime)}}
+	return &Congestion{
+		GrantClaim: grantClaim, window: firstWindow,
+		rotation: rotation{latest: make(map[*Gateway]entryTime)}, speeds: speeds{usual: make(map[*Gateway]entryTime)},
+	}
 }
 
 // A Transfer is the fetching of one page of blocks, or of some of one entry's trades.

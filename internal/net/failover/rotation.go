@@ -45,13 +45,16 @@ func (r *rotation) next(l *Pool, took time.Duration) *Gateway {
 	return nil
 }
 
-// inTurn returns a member that sends the transfer first to the rotation's gateway, and a function to call once it is served.
+// inTurn returns a member that sends the transfer first to a quick gateway or else to the rotation's, and a function to call once it is served.
 func (t *Transfer) inTurn(m *Caller) (_ *Caller, served func()) {
 	c, began := t.link, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var g *Gateway
-	if t.position > 0 { // a walk chooses the gateway for its pages
+	if t.position > partsPlace && m.first == nil && c.took <= m.pool.patience {
+		g = c.speeds.next(m.pool, len(c.flying))
+	}
+	if g == nil && t.isEntry() { // a walk chooses the gateway for its pages
 		g = c.rotation.next(m.pool, c.took)
 	}
 	if g == nil {
@@ -60,6 +63,11 @@ func (t *Transfer) inTurn(m *Caller) (_ *Caller, served func()) {
 	return m.At(g), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.rotation.latest[g] = entryTime{time.Since(began), time.Now()}
+		took := time.Since(began)
+		c.rotation.latest[g] = entryTime{took, time.Now()}
+		if took < m.pool.patience/2 { // no hedge has served it, and the rest of its time was spent on opening it
+			took = t.winner.took
+		}
+		c.speeds.note(g, took)
 	}
 }

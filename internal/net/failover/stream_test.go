@@ -82,3 +82,41 @@ func TestEntriesThatAFullGatewayHasShedGoFirstAndFewerAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Five of twenty gateways are near. One of those turns slow, as a liar may that has attracted the stream.
+func TestABusyStreamKeepsToTheQuickestGateways(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const blocks, perBlock, near = 200, 20, 35 * time.Millisecond
+		s := newBareStream(t, 20)
+		var mu sync.Mutex
+		var served [20]int
+		late := 0
+		for block := range blocks {
+			began := time.Now()
+			for entry := range perBlock {
+				s.fetch(uint64(block*perBlock+entry+1), func(ctx context.Context, gateway int) error {
+					took := near
+					if gateway%4 != 0 {
+						took = 2 * near
+					} else if gateway == 0 && block > blocks/2 {
+						took = 10 * near
+					}
+					retry.Sleep(ctx, took)
+					mu.Lock()
+					defer mu.Unlock()
+					served[gateway]++
+					return nil
+				})
+				time.Sleep(time.Microsecond)
+			}
+			s.running.Wait()
+			if block > blocks/4 && time.Since(began) > near+time.Millisecond {
+				late++
+			}
+			time.Sleep(200*time.Millisecond - time.Since(began))
+		}
+		if late > 2 || slices.Max(served[:]) > blocks*perBlock*2/5 {
+			t.Errorf("%d blocks waited for a slow gateway, and the gateways served %v", late, served)
+		}
+	})
+}
