@@ -48,14 +48,9 @@ func TestAWatchCallsNoOfferLapsedWhoseAcceptanceIsWrittenOff(t *testing.T) {
 func TestAnOfferThatAnotherCopyHasCancelledIsNotAccepted(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, 1649, `the cancelled offer is accepted`, func(t *testing.T) {
-		g, ctx := newMarket(t), within(t, ample)
-		contact, offer := g.realOffice(), g.offerToAnn(time.Now().Add(time.Hour))
-		_, one := g.start(g.installWith(contact))
-		_, other := g.start(g.installWith(contact))
-		cancellation, err := deal.ProposeCancel(ctx, g.member(2), &offer.Terms, offer.Expires)
-		g.must(err)
-		_, err = deal.Accept(ctx, one, cancellation)
-		g.must(err)
+		g := newMarket(t)
+		_, other := g.start(g.installWith(g.realOffice()))
+		offer := g.cancelledElsewhere(time.Hour)
 		if _, err := g.definitely(other, offer, client.NewKey()); !errors.Is(err, deal.ErrBadOffer) {
 			t.Errorf("the cancelled offer is accepted: %v", err)
 		}

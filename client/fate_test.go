@@ -214,6 +214,47 @@ func TestAnOfferWhoseDealWasCancelledIsNotAccepted(t *testing.T) {
 	}
 }
 
+// cancelledElsewhere returns an open offer whose deal has been cancelled, by a copy of the taker's profile that the test does not keep.
+func (g *grid) cancelledElsewhere(life time.Duration) *deal.Offer {
+	ctx, offer := within(g.t, ample), g.offerToAnn(time.Now().Add(life))
+	_, outbox := g.start(g.install(1))
+	cancellation, err := deal.ProposeCancel(ctx, g.member(2), &offer.Terms, offer.Expires)
+	g.must(err)
+	_, err = deal.Accept(ctx, outbox, cancellation)
+	g.must(err)
+	return offer
+}
+
+func TestACopyThatHasHeardOfACancellationDoesNotAcceptItsOffer(t *testing.T) {
+	t.Parallel()
+	g, ctx := newMarket(t), within(t, ample)
+	contact, offer := g.realOffice(), g.cancelledElsewhere(time.Hour)
+	for way, hear := range map[string]func(*office.Client){
+		"a listing": func(o *office.Client) {
+			for _, err := range o.Inbox(ctx, office.Query{}) {
+				g.must(err)
+			}
+		},
+		"a watch": func(o *office.Client) {
+			for news, err := range o.Watch(office.Cursor{}).Follow(ctx) {
+				if g.must(err); len(news.Items) > 0 {
+					break
+				}
+			}
+		},
+		"its fate": func(o *office.Client) {
+			_, err := o.Fates(ctx, office.Offered{Deal: offer.Deal, Deadline: offer.Expires})
+			g.must(err)
+		},
+	} {
+		m, outbox := g.start(g.installWith(contact))
+		hear(office.New(m, office.Contact(contact)))
+		if _, err := g.definitely(outbox, offer, client.NewKey()); !errors.Is(err, deal.ErrBadOffer) {
+			t.Fatalf("after %s the acceptance gives %v", way, err)
+		}
+	}
+}
+
 // Both gateways hold the call's own trade, while another process sends the same entry through one that comes to serve.
 func TestAnAcceptanceThatAFlushHasSentIsNoRepeat(t *testing.T) {
 	simulated(t, func(t *testing.T, g *grid, p *post) {

@@ -194,6 +194,29 @@ func TestTypeScriptRefusesNoOfferThatIsAccepted(t *testing.T) {
 	ts.answers(g, undated, 1, "")
 }
 
+func TestTypeScriptAcceptsNoOfferThatItKnowsToBeCancelled(t *testing.T) {
+	g, ts := scriptedGrid(t)
+	marketOn(g)
+	profile, ctx := g.installWith(g.realOffice()), within(t, ample)
+	heard := g.cancelledElsewhere(time.Hour)
+	ts.expect("", task{Profile: profile, Verb: "watch"})
+	for len(ts.expect("", task{Profile: profile, Verb: "news"}).News.Items) == 0 {
+	}
+	ts.answers(g, accepting(profile, client.NewKey(), heard), 0, code.BadOffer)
+
+	accepted := g.offerToAnn(time.Now().Add(2 * time.Hour))
+	cancellation, err := deal.ProposeCancel(ctx, g.member(bob), &accepted.Terms, accepted.Expires)
+	must(t, err)
+	unwatched := g.installWith(g.realOffice())
+	ts.answers(g, accepting(unwatched, client.NewKey(), cancellation), 2, "")
+	ts.answers(g, accepting(unwatched, client.NewKey(), accepted), 0, code.BadOffer)
+
+	// An offer to cancel that nobody has accepted ends nothing.
+	signed := g.offerToAnn(time.Now().Add(3 * time.Hour))
+	ts.offers(task{Profile: unwatched, Verb: "proposeCancel", Offer: signed})
+	ts.answers(g, accepting(unwatched, client.NewKey(), signed), 3, "")
+}
+
 // Only a block at or past the deadline proves that no earlier attempt can still be saved in time.
 func TestTypeScriptCallsNoOfferExpiredWhileTheLedgerStandsBeforeItsDeadline(t *testing.T) {
 	g, ts := scriptedGrid(t)

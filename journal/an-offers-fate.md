@@ -49,6 +49,20 @@ A withdrawal would have served as the pledge, but it is in its author's inbox, w
 On four local dealers, `POST /v1/offers` under a dated key took 3.8, 3.9 and 4.1 ms at the median with 0.4.0, and 100 ms in each of three runs with the pledge. The runs alternated, with 200 offers one after another. That is the wait for a block, so a maker of many offers must ask for them side by side.
 The command and the SDKs save no pledge. They never promised to refuse other terms, and their deals are still one call.
 
+### Can a sound agent do without it?
+
+That was looked at again for 0.4.2, and the answer is no. Take two histories in which an agent signs an offer under one key and then loses its folder. It has signed the price A in one, and B in the other. Its successor is asked for B.
+It must refuse in the first history and sign in the second, so something outside the folder must differ between them before the offer leaves. An agent that is sound when it signs cannot know that its folder will survive, so being sound saves it nothing.
+
+| A cheaper way | What it gives up |
+|---|---|
+| Only a new or restored folder is careful, and refuses keys from before its start | The true repeat, and also every key that a controller made while its agent was down. A restored image of the whole machine does not know that it was restored. |
+| Sign at once, pledge in the background, and let a new folder refuse the old keys that have no pledge | It saves the wait and not the trade. It refuses the same unused keys, and two copies that run together both sign. |
+| One pledge for many offers | It saves trades and not the wait, and only for a maker of many offers at once. A successor could not find a key's pledge without reading them all. |
+| Keep the pledge at the offices | An office may be rebuilt from the ledger, which would forget it, and offers would stop while the offices are down. |
+
+So the pledge stays. It is already kept off a repeat that the folder knows, off offers to cancel, and off the command and the SDKs.
+
 ## What is left
 
 - A watch does not know what its office lacks ([1648](bugs/1648-a-watch-does-not-know-what-its-office-lacks.md)), and another copy of a profile does not know of a cancellation ([1649](bugs/1649-another-copy-accepts-a-cancelled-offer.md)).

@@ -98,10 +98,21 @@ func (c *Client) Fates(ctx context.Context, offers ...Offered) ([]Fate, error) {
 		for _, o := range part {
 			first := answer.Accepted[digest.Hash(o.Deal)]
 			entry := Entry{Position: first.Position, ID: first.ID, Time: first.Time, Links: Links{EndedBy: first.EndedBy}}
-			fates = append(fates, Fate{answer.Fate(digest.Hash(o.Deal), o.facts(c.member.Ledger(), passed)), entry})
+			state := answer.Fate(digest.Hash(o.Deal), o.facts(c.member.Ledger(), passed))
+			if state == OfferEnded {
+				c.noteEnded(o.Deal, o.Deadline)
+			}
+			fates = append(fates, Fate{state, entry})
 		}
 	}
 	return fates, nil
+}
+
+// noteEnded keeps the member from accepting an offer that is still open, and whose deal another copy of its profile may have cancelled.
+func (c *Client) noteEnded(id deal.ID, deadline time.Time) {
+	if now, _ := c.member.Clock(); now.Before(deadline) {
+		c.member.NoteCancellation(id)
+	}
 }
 
 // Fetch is [Client.Check] by the office's own proof, so that no gateway learns whose trade it is. It reads the trade

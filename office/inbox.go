@@ -347,7 +347,14 @@ func (c *Client) Check(ctx context.Context, e Entry) (*Item, error) {
 	case saved.Position != e.Position || !saved.Time.Equal(e.Time):
 		return nil, ErrBadInbox.Errorf("the office lists trade %v at another position or time than the ledger does", e.ID)
 	}
-	return &Item{Record: deal.NewRecord(saved, verdict), Links: e.Links}, nil
+	return c.newItem(saved, verdict, e.Links), nil
+}
+
+func (c *Client) newItem(saved *client.Trade, verdict deal.Verdict, links Links) *Item {
+	if verdict.Terms != nil && (verdict.Ends || links.EndedBy > 0) {
+		c.noteEnded(verdict.Deal, verdict.Terms.Expires)
+	}
+	return &Item{Record: deal.NewRecord(saved, verdict), Links: links}
 }
 
 func errNotOwn(e Entry, why error) error {

@@ -88,7 +88,7 @@ func (s *session) open(ctx context.Context, records []pushed) (items []*Item, _ 
 		if err != nil {
 			return items, err
 		}
-		items = append(items, &Item{Record: deal.NewRecord(saved, verdict), Links: e.Links})
+		items = append(items, c.newItem(saved, verdict, e.Links))
 	}
 	return items, unproven
 }

@@ -84,3 +84,24 @@ func announced(ts *testscript.TestScript, _ bool, args []string) {
 	_, err = m.Withdraw(ctx, key(revision+1))
 	ts.Check(err)
 }
+
+// cancelunaccepted MAKER TAKER OFFER cancels the deal of an offer that nobody has accepted, and leaves no note in the taker's profile.
+func cancelUnaccepted(ts *testscript.TestScript, _ bool, args []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	defer cancel()
+	var parties [2]*client.Member
+	for i := range parties {
+		m, err := client.Open(ts.MkAbs(args[i]))
+		ts.Check(err)
+		defer m.Close()
+		parties[i] = m
+	}
+	offer, err := deal.ParseOffer([]byte(ts.ReadFile(args[2])))
+	ts.Check(err)
+	cancellation, err := deal.ProposeCancel(ctx, parties[0], &offer.Terms, time.Time{})
+	ts.Check(err)
+	body, err := cancellation.Body()
+	ts.Check(err)
+	_, _, err = parties[1].Place(ctx, client.Order{Reference: client.NewKey(), To: offer.Maker, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
+	ts.Check(err)
+}

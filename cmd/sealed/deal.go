@@ -13,6 +13,7 @@ import (
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/config"
+	"tidewater.example/sealed/office"
 )
 
 type dealCommands struct {
@@ -141,6 +142,7 @@ func (c *dealAccept) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		c.learnOfCancellation(ctx, member, offer)
 		done, err := notes.LeaveAcceptance(c.Profile, offer, request.Reference)
 		if err != nil {
 			return err
@@ -151,6 +153,16 @@ func (c *dealAccept) Run(ctx context.Context) error {
 		}
 		return printReceipt(deal.Accept(ctx, outbox, offer))
 	})
+}
+
+// learnOfCancellation has the profile note one that another copy of it has made, which the command follows no inbox to hear of.
+// If no office answers, the acceptance goes on, since deals must not depend on one.
+func (c *dealAccept) learnOfCancellation(ctx context.Context, member *client.Member, offer *deal.Offer) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout/30) // a second by default
+	defer cancel()
+	if o, err := office.Open(member, c.Profile); err == nil && offer.Kind == deal.KindDeal {
+		_, _ = o.Fates(ctx, office.Offered{Deal: offer.Deal, Deadline: offer.Expires, Ledger: offer.Ledger})
+	}
 }
 
 // withTerms gives do the terms of the deal in a trade.

@@ -50,6 +50,7 @@ func TestTranscripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "field": field, "crash": crash, "capture": capture, "await": await, "enact": enact, "hide": hide, "mark": mark, "monitor": monitor,
 			"soon": soon, "sell": sell, "lines": awaitLines, "flip": flip, "unsaved": unsaved, "unread": unread, "resave": resave, "announced": announced, "halfadjust": halfadjust, "halfvoid": halfvoid,
+			"cancelunaccepted": cancelUnaccepted,
 		},
 	})
 }

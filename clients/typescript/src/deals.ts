@@ -32,9 +32,18 @@ export interface Proposal extends Omit<Terms, "expires" | "nonce"> {
 const wholeSeconds = (ms: number) => new Date(1000 * Math.floor(ms / 1000));
 const expiryOf = (given: Date) => checking("malformed", () => wholeSeconds(given.getTime()));
 
+/** What an office knows of an offer: the trade that accepted it, or else whether its deal has ended. */
+interface Known {
+  first?: Placed;
+  ended?: boolean;
+}
+
 const isRefusal = (err: unknown) => err instanceof SealedError && ["expired_offer", "bad_offer"].includes(err.code);
 
 export class Deals {
+  /** The deals whose cancellation this member has signed, accepted or heard of, until their offers expire. Only these ask an office first. */
+  readonly #cancelled = new Set<string>();
+
   constructor(
     private readonly keys: Keys,
     private readonly proofs: Proofs,
@@ -73,7 +82,18 @@ export class Deals {
   async proposeCancel(given: Terms, expires: Date | undefined, rest: Deadline): Promise<Offer> {
     const terms = checkedTerms(given);
     const deadline = expires === undefined ? wholeSeconds(this.proofs.clock.now() + DEFAULT_VALIDITY_MS) : expiryOf(expires);
-    return this.#offer({ kind: "cancel", terms, deadline, maker: await this.headers.nameOf(this.keys.address, rest) }, rest);
+    const offer = await this.#offer({ kind: "cancel", terms, deadline, maker: await this.headers.nameOf(this.keys.address, rest) }, rest);
+    this.noteCancellation(offer.deal);
+    return offer;
+  }
+
+  noteCancellation(deal: string) {
+    const isOpen = (id: string) => this.proofs.clock.now() < 1000 * parseInt(id.slice(0, 8), 16); // a deal's ID begins with its expiry
+    for (const oldest of this.#cancelled) {
+      if (isOpen(oldest)) break;
+      this.#cancelled.delete(oldest);
+    }
+    if (isOpen(deal)) this.#cancelled.add(deal);
   }
 
   async #offer(unsigned: Pick<Offer, "kind" | "terms" | "deadline" | "maker">, rest: Deadline): Promise<Offer> {
@@ -103,7 +123,7 @@ export class Deals {
       return await this.#place(offer, key, rest, (to) => this.#check(offer, to, rest));
     } catch (err) {
       if (!isRefusal(err)) throw err;
-      const first = (await this.#acceptedWithNoKey(offer, rest).catch(() => undefined)) ?? (await this.#acceptedElsewhere(offer, rest));
+      const first = (await this.#acceptedWithNoKey(offer, rest).catch(() => undefined)) ?? (await this.#askOffices(offer, rest)).first;
       if (!first) throw err;
       return key === ownKey ? first : this.#adopt(offer, key, first, rest);
     }
@@ -126,18 +146,18 @@ export class Deals {
 
   /** Refuses to withdraw a key whose trade fails to accept an offer, if another key has accepted it. This key's caller gets that receipt, and relies on the deal. */
   async ensureUnaccepted(offer: Offered, rest: Deadline) {
-    const first = await this.#acceptedElsewhere(offer, rest);
+    const { first } = await this.#askOffices(offer, rest);
     if (first) throw new FinalError("replayed", "that accepted the offer, so it cannot be withdrawn", first);
   }
 
   /** An offer can be accepted under any number of keys, and only an office knows of them all. It throws unavailable if none can say. */
-  async #acceptedElsewhere(offer: Offered, rest: Deadline): Promise<Placed | undefined> {
+  async #askOffices(offer: Offered, rest: Deadline): Promise<Known> {
     let failure: unknown = "the member knows of no office; give it the option offices";
     try {
       const offices = ranked(this.offices(), offer.taker);
       for (const [place, office] of offices.entries()) {
         const answer = await this.#ask(office, offer, rest, offices.length - place).catch((err) => void (failure = err));
-        if (answer) return answer.first;
+        if (answer) return answer;
       }
     } catch (err) {
       failure = err;
@@ -150,7 +170,7 @@ export class Deals {
     );
   }
 
-  async #ask(office: Office, offer: Offered, rest: Deadline, untried: number): Promise<{ first?: Placed }> {
+  async #ask(office: Office, offer: Offered, rest: Deadline, untried: number): Promise<Known> {
     const tip = await this.headers.prove(rest);
     const owner = (await this.rosters.atTip(tip.roster, rest)).address(office.member ?? OFFICE, tip.roster.number);
     const question = { ledger: hex(this.proofs.verifier.ledger), through: tip.first + tip.trades - 1, deal: offer.deal };
@@ -166,7 +186,7 @@ export class Deals {
     const deadlineMs = offer.deadline.getTime(); // the offer is past accepting, so only what has happened counts
     const fate = fateOf({ deadlineMs, readUntilMs: deadlineMs, ofThisLedger: true, ...word });
     ensure(fate !== "unknown", "written_off", "the office lacks trades, and one of them may have accepted it; ask the other party");
-    return {};
+    return { ended: word.ended };
   }
 
   /** Reports whether a trade accepts an offer, whichever key of its maker has signed that. */
@@ -187,6 +207,9 @@ export class Deals {
       "bad_offer",
       `the offer is not signed with the key that ${offer.maker} holds now; ask for a new one`,
     );
+    if (offer.kind === "cancel") return this.noteCancellation(offer.deal);
+    const { first, ended }: Known = this.#cancelled.has(offer.deal) ? await this.#askOffices(offer, rest) : {};
+    ensure(!first && !ended, "bad_offer", "the offer's deal has been cancelled or voided, so accepting it would count for nothing");
   }
 
   async #place(offer: Offer, key: string, rest: Deadline, check?: (to: Address) => Promise<void>): Promise<Placed> {

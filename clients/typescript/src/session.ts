@@ -30,6 +30,8 @@ export interface Watcher {
   rosters: RosterView;
   headers: Headers;
   newReader(trusted?: Summary): PushReader;
+  /** Is told of each deal that an item shows to have ended. */
+  onEnded?(deal: string): void;
 }
 
 /** What all the sessions of one watch share. */
@@ -192,6 +194,7 @@ export class Session {
     ensure(proved || readExpired, "bad_inbox", `the office sends position ${record.position} with no proof`);
     const rest = this.#within(PING_EVERY_MS + PONG_TIMEOUT_MS);
     const item = itemOf(record, await (proved ? reader.open(record, this.#shared, rest) : reader.rebuild(record, rest)));
+    if (item.endedBy && "deal" in item) this.member.onEnded?.(item.deal);
     if (progress.admit(item)) burst.items.push(accepted.mark(item));
   }
 }
