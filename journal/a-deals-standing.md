@@ -14,7 +14,7 @@ result, the other party gets its own half again, or the deal's acceptance. A lis
 | Question | Options | Choice |
 |---|---|---|
 | How to find a deal's halves | Read the delivery's whole list, which proves an absence. Or go by the index. | The index. Every deal may be adjusted, so by an estimate one member's day would read all 7.7 million halves of 40,000 members. The whole list is read only for a half that seems to be alone, and not for the latest commits, where first halves are usual. |
-| Where `ended_by` comes from | `standingOf`, or the table `endings`. | Still the table. Its lists are short, so it proves at little cost that a deal has not ended. Two rules for an ending therefore remain, and the tests hold both to one model. |
+| Where `ended_by` comes from | `standingOf`, or the table `endings`. | Still the table. Its lists are short, so it proves at little cost that a deal has not ended. At first its rows followed from a second rule, which the tests held to the same model. Since 0.4.2 `standingOf` makes them too. |
 | How a member that catches up finds its amendments | Each reads all changes, as each read all voids. Or the office works them out once for each run of 65,536 positions, and keeps them. | The second. No member's list has the other party's trade. |
 | How a watch carries it | Longer records, or a frame of its own. | A frame of its own, which a plain deal does not have. A member of 0.4.0 refuses either, so ALPN chooses `sealed-watch/2`. |
 | How a listing carries amendments | As items, behind a new field of the query, or in the answer's end. | In the end. A member of 0.4.0 refuses an item behind its cursor, and an office of 0.4.0 refuses an unknown field. |

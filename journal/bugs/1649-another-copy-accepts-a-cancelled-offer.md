@@ -1,6 +1,6 @@
 # 1649. Another copy of a profile accepts an offer whose deal was cancelled
 
-**Status: open.**
+**Status: fixed in part.**
 
 **Found by.** A model, by reading, while it fixed the first case.
 

@@ -26,7 +26,7 @@ func amendmentsBy(changes []change, i int, sold *sale) map[string]amendment {
 	standingAt := func(through int64) standing {
 		return standingOf(new(sale), changes, func(position int64) bool { return position <= through })
 	}
-	if before := standingAt(c.position - 1); before.ended || before == standingAt(c.position) {
+	if before := standingAt(c.position - 1); before.ended != 0 || before == standingAt(c.position) {
 		return nil
 	}
 	due := make(map[string]amendment)

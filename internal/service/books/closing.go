@@ -1,6 +1,6 @@
 package books
 
-// What is owed is a pure function of the trades that count. This file has that function, and no other judges a deal for a bill.
+// What is owed is a pure function of the trades that count. This file has that function, and no other judges a deal, for a bill or for the table endings.
 
 import (
 	"cmp"
@@ -32,11 +32,11 @@ func differences(a, b closing) officeapi.Set {
 // A standing is what some trades make of one sale.
 type standing struct {
 	accepted     int64 // the first position that accepts it, or zero
-	ended        bool
+	ended        int64 // the first position by which it is cancelled or void, or zero
 	wh, revision int64 // of the adjustment in force, or else the signed amount and zero
 }
 
-func (s standing) stands() bool { return s.accepted != 0 && !s.ended }
+func (s standing) stands() bool { return s.accepted != 0 && s.ended == 0 }
 
 // owed returns the amount of the whole sale that is billed.
 func (s standing) owed() int64 {
@@ -69,7 +69,9 @@ func standingOf(sold *sale, changes []change, counts func(position int64) bool) 
 				s.wh, s.revision = c.wh, c.revision
 			}
 		default:
-			s.ended = s.ended || whole()
+			if s.ended == 0 && whole() {
+				s.ended = c.position
+			}
 		}
 	}
 	return s

@@ -108,27 +108,28 @@ func (e *edit) post(batch []*posting) error {
 	add := func(r row) { tables[r.table()] = append(tables[r.table()], r) }
 	for _, p := range batch {
 		add(&p.trade)
-		end := ending{deal: p.trade.deal, kind: p.trade.kind, delivery: p.sale.delivery}
+		var enders []change // the trades that may end its deal together with this one
 		switch energy.Kind(p.trade.kind) {
 		case deal.KindDeal, energy.KindEnergy:
 			add(&p.sale)
+		case deal.KindCancel:
+			enders = []change{*p.change}
 		case deal.KindVoid:
 			sent := void{position: p.trade.position, deal: p.trade.deal, reason: p.change.reason, sentTo: string(p.trade.counterparty), delivery: p.sale.delivery}
 			add(&sent)
-			var err error
-			end.position, err = e.voids.add(e.view, sent)
+			others, err := e.voids.add(e.view, sent)
 			if err != nil {
 				return err
 			}
+			enders = decisive(append(others, *p.change))
 		}
 		if p.change != nil {
 			add(p.change)
 		}
-		if p.ends {
-			end.position = p.trade.position
-		}
+		stood := standingOf(&p.sale, enders, func(int64) bool { return true })
+		end := ending{position: stood.ended, deal: p.trade.deal, kind: p.trade.kind, delivery: p.sale.delivery}
 		switch {
-		case end.position == 0:
+		case end.position < p.trade.position: // there is none, or it has its row
 		case p.trade.position > e.head.position:
 			add(new(end))
 		default: // the ending of a trade that has returned may be at a later trade's position, and so out of order

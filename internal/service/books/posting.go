@@ -15,13 +15,12 @@ type posting struct {
 	trade  trade
 	sale   sale    // that it makes, or takes back
 	change *change // unless it accepts a deal, or is about none and holds no coverage
-	ends   bool
 
 	repeats bool // it accepts a deal again; that is known once it is committed
 }
 
 func newPosting(t *client.Trade, v *deal.Verdict) *posting {
-	p := &posting{ends: v.Ends, trade: trade{
+	p := &posting{trade: trade{
 		position: int64(t.Position), id: bytes.Clone(t.ID[:]), timeMs: t.Time.UnixMilli(), // a slice of t.ID would keep the body alive
 		kind: string(v.Kind), refusal: optional(v.Refusal), author: optional(v.Author), counterparty: optional(v.To),
 	}}
@@ -57,7 +56,7 @@ func (p *posting) newChange(v *deal.Verdict) *change {
 	if a != nil {
 		c.revision, c.wh = int64(a.Revision), int64(a.AmountWh)
 	}
-	if p.ends || a != nil && a.Alone {
+	if v.Ends || a != nil && a.Alone {
 		c.alone = 1
 	}
 	return c

@@ -134,15 +134,8 @@ func (s *sharing) noteBeyond(sold *sale, changes []change, counts func(int64) bo
 
 // noteEnded keeps a deal if it has ended.
 func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) bool) {
-	stood := standingOf(sold, changes, counts)
-	if stood.accepted == 0 || stood.stands() {
-		return
-	}
-	for i, c := range changes {
-		if standingOf(sold, changes[:i+1], counts).ended {
-			s.ended = append(s.ended, rival{sold.seller, span{sold.start, sold.end}, stood.accepted, c.position})
-			return
-		}
+	if stood := standingOf(sold, changes, counts); stood.accepted != 0 && stood.ended != 0 {
+		s.ended = append(s.ended, rival{sold.seller, span{sold.start, sold.end}, stood.accepted, stood.ended})
 	}
 }
 

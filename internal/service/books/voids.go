@@ -3,10 +3,7 @@ package books
 // A void ends its deal if the other party has had one, and only the delivery's whole list proves that it has not. A bulk void
 // would so read all of its earlier voids again in each commit. The writer therefore keeps them from one commit to the next.
 
-import (
-	"cmp"
-	"math"
-)
+import "tidewater.example/sealed/deal"
 
 const (
 	// maxKnownVoids bounds the voids that are kept. Each takes about 150 bytes.
@@ -60,19 +57,18 @@ func (k *knownVoids) of(v *view, sent *void) ([]sentVoid, error) {
 	return ofDeal[string(sent.deal)], err
 }
 
-// add returns the position by which this void and another have told both parties, or zero if they have not.
-func (k *knownVoids) add(v *view, sent void) (int64, error) {
+// add returns the other voids of the same deal. They do not say whether they took effect alone, but any that did has its ending already.
+func (k *knownVoids) add(v *view, sent void) (changes []change, _ error) {
 	others, err := k.of(v, &sent)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	var bothTold int64
 	for _, other := range others {
-		if other.to != sent.sentTo {
-			bothTold = min(cmp.Or(bothTold, math.MaxInt64), max(other.position, sent.position))
+		if other.position != sent.position {
+			changes = append(changes, change{position: other.position, kind: string(deal.KindVoid), sentTo: optional(other.to)})
 		}
 	}
 	k.byDelivery[sent.delivery][string(sent.deal)] = append(others, sentVoid{sent.position, sent.sentTo})
 	k.count, k.last = k.count+1, sent.position
-	return bothTold, nil
+	return changes, nil
 }
