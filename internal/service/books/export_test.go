@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	MaxCommit = maxCommit
-	MaxNews   = maxNews
-	RollEvery = rollEvery
+	MaxCommit  = maxCommit
+	FullCommit = fullCommit
+	MaxNews    = maxNews
+	RollEvery  = rollEvery
 
 	CheckpointEvery = checkpointEvery
 

@@ -56,8 +56,10 @@ const (
 	// maxCommit bounds the trades of one transaction. A transaction takes all that arrived during the one
 	// before, so it grows as the office falls behind, and the pages that its trades share are written once.
 	maxCommit = 1 << 16
-	// commitGap is the least time from the start of one commit to that of the next. Each costs milliseconds whatever
-	// its size, and so does its news, so a busy office would otherwise spend two cores on ever smaller ones.
+	// fullCommit is how many trades are worth a commit at once. Each costs some milliseconds whatever its size, and so does its news.
+	fullCommit = 512
+	// commitGap is the least time between the starts of two smaller commits, or a busy office would spend two cores on ever smaller ones.
+	// The last trades of a block therefore seldom wait. See journal/the-offices-one-writer.md.
 	commitGap = 50 * time.Millisecond
 )
 
@@ -100,7 +102,7 @@ func (b *Books) take(ctx context.Context, source Source, r client.Range, settle 
 		return b.post(ctx, rounds, room, postings)
 	})
 	stages.Go(func() error {
-		for batch := range batches(postings, commitGap) {
+		for batch := range commits(postings) {
 			if err := commit(ctx, batch); err != nil {
 				return err
 			}
@@ -163,7 +165,7 @@ func judge(ctx context.Context, source Source, in chan *client.Trade, room *sema
 	var j deal.BatchJudge
 	var judges sync.WaitGroup
 	defer judges.Wait()
-	for trades := range batches(in, 0) {
+	for trades := range batches(in) {
 		roster, err := source.RosterFor(ctx, trades[len(trades)-1]) // it covers the earlier ones too
 		if err != nil {
 			return err
@@ -185,7 +187,7 @@ func judge(ctx context.Context, source Source, in chan *client.Trade, room *sema
 // post stores the proofs of rounds while they are being judged, and then passes on their postings in order.
 // Proofs whose trades are never committed are harmless, like those that a crash leaves.
 func (b *Books) post(ctx context.Context, in chan *round, room *semaphore.Weighted, out chan<- *posting) error {
-	for rounds := range batches(in, 0) {
+	for rounds := range batches(in) {
 		var trades []*client.Trade
 		for _, r := range rounds {
 			trades = append(trades, r.trades...)
@@ -219,13 +221,10 @@ func send[T any](ctx context.Context, to chan<- T, item T) error {
 	}
 }
 
-// batches waits for one item at a time, and yields it with those that are queued behind it. It begins no two batches within a gap.
-func batches[T any](queue chan T, gap time.Duration) iter.Seq[[]T] {
+// batches waits for one item at a time, and yields it with those that are queued behind it.
+func batches[T any](queue chan T) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
-		var due time.Time
 		for first := range queue {
-			time.Sleep(time.Until(due))
-			due = time.Now().Add(gap)
 			batch := []T{first}
 			for range len(queue) {
 				batch = append(batch, <-queue)
@@ -235,4 +234,39 @@ func batches[T any](queue chan T, gap time.Duration) iter.Seq[[]T] {
 			}
 		}
 	}
+}
+
+// commits yields the postings of one transaction at a time.
+func commits(queue chan *posting) iter.Seq[[]*posting] {
+	return func(yield func([]*posting) bool) {
+		var due time.Time // of the next small one
+		for first := range queue {
+			batch := fill([]*posting{first}, queue, due)
+			for range len(queue) {
+				batch = append(batch, <-queue)
+			}
+			if len(batch) < fullCommit {
+				due = time.Now().Add(commitGap)
+			}
+			if !yield(batch) {
+				return
+			}
+		}
+	}
+}
+
+// fill adds to a batch until it is worth a commit, a time has come, or the queue is closed.
+func fill(batch []*posting, queue chan *posting, due time.Time) []*posting {
+	for late := time.After(time.Until(due)); len(batch) < fullCommit; {
+		select {
+		case p, open := <-queue:
+			if !open {
+				return batch
+			}
+			batch = append(batch, p)
+		case <-late:
+			return batch
+		}
+	}
+	return batch
 }

@@ -157,6 +157,38 @@ func TestALoneTradeIsCommittedAtOnceAndAStreamOfThemInFewCommits(t *testing.T) {
 	})
 }
 
+// A burstingSource gives one trade, and a millisecond later all the others. It then stays open for an hour.
+type burstingSource struct{ source }
+
+func (s burstingSource) Settle(ctx context.Context, from uint64, follow bool) iter.Seq2[*client.Trade, error] {
+	return func(yield func(*client.Trade, error) bool) {
+		for t, err := range s.source.Settle(ctx, from, follow) {
+			if !yield(t, err) {
+				return
+			}
+			if t.Position == 1 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		time.Sleep(time.Hour)
+	}
+}
+
+func TestALargeBlockWaitsForNoGapBetweenCommits(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const count = 4 * books.FullCommit
+		m := markettest.New(t, "ann", "bob")
+		b, began, followed := open(t, markettest.Databases["SQLite"](t), m), time.Now(), make(chan error)
+		go func() { followed <- b.Follow(t.Context(), burstingSource{junk(m, count)}) }()
+		must(t, b.Await(t.Context(), count-books.FullCommit))
+		if waited := time.Since(began); waited > time.Millisecond {
+			t.Errorf("the block's first trades waited %v", waited)
+		}
+		must(t, <-followed)
+	})
+}
+
 func TestSQLitesLogIsCopiedBeforeACommitHasTo(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

@@ -54,12 +54,12 @@ func reportCPU(b *testing.B, own, server time.Duration) {
 	b.ReportMetric(float64((serverAfter-server).Microseconds())/float64(b.N), "server-µs/deal")
 }
 
-// BenchmarkCommit times the one writer, for commits of two sizes, in a stretch that is a third full. Give it -benchtime 200000x.
+// BenchmarkCommit times the one writer, for commits of some sizes, in a stretch that is a third full. Give it -benchtime 200000x.
 func BenchmarkCommit(b *testing.B) {
 	const before = 5 * books.MaxCommit
 	g := &grid{Market: markettest.New(b), names: buildings(), deals: 20_000 * 29 * 86400}
 	for name, newDatabase := range markettest.Databases {
-		for _, size := range []int{4096, 32768} {
+		for _, size := range []int{512, 4096, 8192, 65536} {
 			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
 				if b.N == 1 {
 					return
