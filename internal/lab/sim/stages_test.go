@@ -27,15 +27,16 @@ import (
 
 var (
 	stagesDead    = flag.Int("stages.dead", 0, "how many dealers are down")
+	stagesLiars   = flag.Bool("stages.liars", false, "21 dealers sign, and then give no spares")
 	stagesLost    = flag.Bool("stages.lost", false, "a whole site is down")
 	stagesStolen  = flag.Float64("stages.stolen", 0.17, "the mean share of the time for which a host stalls")
 	stagesSeed    = flag.Uint64("stages.seed", 1, "for the stalls and the load")
 	stagesSeconds = flag.Int("stages.seconds", 5, "of load that is timed")
 )
 
-// stall freezes each node's host now and then, for 60 ms on average, until ctx ends. What it sends meanwhile leaves when it wakes.
+// freeze stops each node's host now and then, for 60 ms on average, until ctx ends. What it sends meanwhile leaves when it wakes.
 // A tenth of the hosts lose 2.6 times the mean share, and three tenths lose 1.3 times.
-func (c *Cluster) stall(ctx context.Context, stolen float64, seed uint64) {
+func (c *Cluster) freeze(ctx context.Context, stolen float64, seed uint64) {
 	const mean, step = 60 * time.Millisecond, 4 * time.Millisecond
 	for i, p := range c.Nodes() {
 		dice := rand.New(rand.NewPCG(uint64(i), seed))
@@ -54,9 +55,9 @@ func (c *Cluster) stall(ctx context.Context, stolen float64, seed uint64) {
 
 // A stageLog watches the calls of batches.
 type stageLog struct {
-	on                  atomic.Bool
-	spares, farSpares   atomic.Int64
-	gatewayBytes, parts atomic.Int64
+	on                atomic.Bool
+	spares, farSpares atomic.Int64
+	gatewayBytes      atomic.Int64
 
 	mu      sync.Mutex
 	batches map[digest.Hash]*batchTimes
@@ -96,12 +97,16 @@ func (n stagedLinks) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 			}
 		})
 	}
+	if *stagesLiars && m == remote.Spare && hostOf(to).As4()[3]%3 == 1 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	reply, err := n.Network.Call(ctx, to, m, request)
 	switch {
 	case !on || err != nil:
-	case strings.HasPrefix(m.Name, remote.Spare.Name):
+	case m == remote.Spare, m == remote.Gathered:
 		n.log.spares.Add(1)
-		if quarterOf(netip.MustParseAddrPort(to.Address).Addr()) != quarterOf(n.from.IP) {
+		if quarterOf(hostOf(to)) != quarterOf(n.from.IP) {
 			n.log.farSpares.Add(1)
 		}
 	case m == remote.Store:
@@ -116,6 +121,8 @@ func (n stagedLinks) Call(ctx context.Context, to peer.Addr, m peer.Method, requ
 	}
 	return reply, err
 }
+
+func hostOf(to peer.Addr) netip.Addr { return netip.MustParseAddrPort(to.Address).Addr() }
 
 func quarterOf(host netip.Addr) int { return int(host.As4()[3] % 4) }
 
@@ -159,7 +166,7 @@ func TestTheStagesOfABatch(t *testing.T) {
 		offerSaves(t, members, dice, 20, time.Second)
 		ctx, calm := context.WithCancel(t.Context())
 		defer calm()
-		c.stall(ctx, *stagesStolen, *stagesSeed)
+		c.freeze(ctx, *stagesStolen, *stagesSeed)
 		working.Store(true)
 		offerSaves(t, members, dice, perSecond, 2*time.Second)
 		log.on.Store(true)
