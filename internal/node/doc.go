@@ -28,7 +28,7 @@
 //
 // Where dealers are at several sites, a gateway that has room gives each of up to 16 columns to a relay at every site. A dealer asks
 // the relay at its own site first. If that is silent for half of the first trip, and 10 ms at least, it asks another too,
-// while the budget below is over half full.
+// while the budget below is over half full. That one gets three times as long, and one that has twice been overtaken gets no time.
 //
 // A dealer asks with the method spare, which names a batch and a seat and is answered only to sitting dealers. If
 // all relays of some column fail, it turns to the signers. It asks a gatherer with the method gathered. If too few

@@ -21,6 +21,10 @@ func Spares(n quorum.Size, unsigned int) int {
 // relaysPerColumn lets dealers get round one relay that fails, and halves what each has to send.
 const relaysPerColumn = 2
 
+func usualRelays(n quorum.Size, unsigned int) int {
+	return min(relaysPerColumn*unsigned, n.Threshold())
+}
+
 // ChooseRelays gives each unsigned seat's column to two of the seats that are about to get deliveries,
 // the first to sign first. The gateway sends t columns at most, so some may have only one. It names gatherers instead if too many are unsigned.
 //
@@ -49,7 +53,7 @@ func ChooseRelays(n quorum.Size, signed []Stored, among quorum.Seats, sites ...q
 		}
 	}
 	for _, s := range signed {
-		if among.Has(s.Seat) && len(relays) < min(relaysPerColumn*unsigned.Len(), n.Threshold()) {
+		if among.Has(s.Seat) && len(relays) < usualRelays(n, unsigned.Len()) {
 			give(s.Seat, unsigned)
 		}
 	}

@@ -88,6 +88,36 @@ func TestADealerAsksItsNeighboursAndSoonPassesOneThatStalls(t *testing.T) {
 	}
 }
 
+// A third of the relays sign, and then give nothing. Every column has one that is honest.
+func TestRelaysThatWithholdSoonCostASearchOnlyATripBetweenSites(t *testing.T) {
+	w, d, sources := nearSearch(t)
+	var liars quorum.Seats
+	for i, r := range d.Cover.Relays {
+		if r.Column < 3 && i >= 7 {
+			liars.Add(r.From)
+		}
+	}
+	for i := range 6 {
+		got := search(t, sources, d, w.Now.Add(time.Duration(i)*batch.LongestBeat), acrossSites(liars))
+		if got.took > 170*time.Millisecond || i >= 2 && got.took != 30*time.Millisecond {
+			t.Errorf("search %d took %v", i, got.took)
+		}
+	}
+	search(t, sources, d, w.Now.Add(5*time.Second), acrossSites(0))
+	if got := search(t, sources, d, w.Now.Add(6*time.Second), acrossSites(0)); got.requests != 7 {
+		t.Errorf("once the neighbours answer again, a search makes %d requests", got.requests)
+	}
+}
+
+// In an overload the gateway names only two relays for each column, which may be neighbours all the same.
+func TestSlowNeighboursAreNotPassedInAnOverload(t *testing.T) {
+	w, d, sources := nearSearch(t)
+	d.Cover.Relays = d.Cover.Relays[14:]
+	if got := search(t, sources, d, w.Now, func(batch.Request) (time.Duration, bool) { return 100 * time.Millisecond, true }); got.requests != 7 {
+		t.Errorf("%d requests", got.requests)
+	}
+}
+
 // The neighbours are all slow, but never overdue.
 func TestSlowNeighboursCostNoMoreThanTheBudgetAndLeaveHalfOfIt(t *testing.T) {
 	const searches, gap = 500, 200 * time.Millisecond

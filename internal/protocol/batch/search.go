@@ -21,10 +21,6 @@ const (
 	hedgeBurst = 2 * MaxBytes
 	leastHedge = 4 << 10 // what a small column counts for
 
-	// A neighbour has its delivery as soon as the dealer that asks it, so one that is silent for half of the first
-	// trip, for the dealer's own lag and for leastNearPatience is probably stalled. The column's next relay is then asked too.
-	leastNearPatience = 10 * time.Millisecond
-
 	// distrustFor is how long a relay that has failed is passed over.
 	distrustFor = 30 * time.Second
 )
@@ -37,6 +33,7 @@ type Sources struct {
 
 	failed      [quorum.MaxSeats]time.Time // when each seat last failed to give its own column
 	relayFailed [quorum.MaxSeats]time.Time // and another seat's
+	overtaken   [quorum.MaxSeats]int       // how often in a row a relay that was asked after it has answered first
 	hedges      *rate.Limiter
 	gatherers   gatherers
 	lag         time.Duration // what the dealer itself takes to unseal a batch, smoothed
@@ -86,7 +83,7 @@ type Search struct {
 	patience time.Duration
 
 	near         quorum.Seats
-	nearPatience time.Duration
+	nearPatience time.Duration // or zero if stalled relays are not passed
 
 	unsigned, held quorum.Seats
 	relays         []Request // not made yet, the best first
@@ -111,7 +108,7 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 		patience: min(leastPatience+2*(time.Duration(d.Cover.TripMs)*time.Millisecond+s.lag), maxPatience),
 		unsigned: d.Cover.unsigned(n, seat), held: held,
 		seat: seat, signed: signers(d.Cover.Signed), gatherers: s.gatherersOf(d),
-		near: s.Near, nearPatience: max(time.Duration(d.Cover.TripMs)*time.Millisecond/2, s.lag, leastNearPatience),
+		near: s.Near, nearPatience: s.nearPatience(d),
 	}
 	for _, r := range d.Cover.Relays {
 		if r.From != seat && !s.distrusts(r.From, n, now) {
@@ -121,7 +118,9 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 	if seat%2 == 1 { // half of the dealers begin with each of a column's relays
 		slices.Reverse(search.relays)
 	}
-	slices.SortStableFunc(search.relays, func(a, b Request) int { return search.distance(a) - search.distance(b) })
+	if s.Near != 0 {
+		slices.SortStableFunc(search.relays, func(a, b Request) int { return s.rank(a.From) - s.rank(b.From) })
+	}
 	// The gateway lists the signers as they answered. The last have the least time to spare, and a batch may
 	// need their acks. One that serves many signs later next time, which spreads the load.
 	for _, signed := range d.Cover.Signed {
@@ -145,8 +144,8 @@ func (s *Search) Next(now time.Time) (requests []Request, wake time.Time) {
 		s.askSigners(now, lost)
 	}
 	wake = now.Add(s.patience)
-	if !lost {
-		wake = s.passStalledNeighbours(now, wake)
+	if !lost && s.nearPatience > 0 {
+		wake = s.passStalled(now, wake)
 	}
 	for i, r := range s.open {
 		if i >= before {
@@ -178,37 +177,6 @@ func (s *Search) askRelays(now time.Time) (lost, late bool) {
 		}
 	}
 	return false, lacking&^(offered|timely) != 0
-}
-
-func (s *Search) distance(r Request) int {
-	if s.near.Has(r.From) {
-		return 0
-	}
-	return 1
-}
-
-// passStalledNeighbours asks one more relay for each column that only a stalled neighbour has been asked for. These
-// hedges leave half of the budget to those that a search cannot do without. It returns wake, or an earlier time to look again.
-func (s *Search) passStalledNeighbours(now, wake time.Time) time.Time {
-	var asked [quorum.MaxSeats]int
-	for _, r := range s.open {
-		asked[r.Column]++
-	}
-	for _, r := range s.open {
-		next := slices.IndexFunc(s.relays, func(other Request) bool { return other.Column == r.Column })
-		if !s.near.Has(r.From) || s.held.Has(r.Column) || asked[r.Column] > 1 || next < 0 {
-			continue
-		}
-		if due := r.asked.Add(s.nearPatience); due.After(now) {
-			if due.Before(wake) {
-				wake = due
-			}
-		} else if hedges := s.sources.hedges; hedges.TokensAt(now) > hedgeBurst/2 && hedges.AllowN(now, s.cost) {
-			s.open = append(s.open, openRequest{s.relays[next], now})
-			s.relays = slices.Delete(s.relays, next, next+1)
-		}
-	}
-	return wake
 }
 
 // askSigners asks for signers' columns until f columns are held or expected in time. Unless
@@ -243,6 +211,7 @@ func (s *Search) awaited(now time.Time) (all, timely quorum.Seats) {
 
 // Got takes a request that has brought a checked column.
 func (s *Search) Got(r Request, now time.Time) {
+	s.noteOvertaken(r)
 	took := now.Sub(s.close(r))
 	s.held.Add(r.Column)
 	// Being overdue counts as a failure only beside a far quicker answer. Otherwise slowness
