@@ -50,10 +50,25 @@ func TestAnOldOrderWhoseReferenceIsLostIsNotSavedAgain(t *testing.T) {
 
 func TestAnOldOrderWhoseSlipAloneIsLostIsNotSavedAgain(t *testing.T) {
 	t.Parallel()
+	g := newOldGrid(t)
+	g.saveOld(g.unmarkedDraft("lost"))
+	kept := g.saveOld(g.unmarkedDraft("kept"))
+	g.writeSlip(g.ownOutbox(), "kept", kept, nil)
+	g.saveOld(g.unmarkedDraft("since the backup"))
+	g.switchToKeys()
+	g.mustUpgrade(client.UpgradeOptions{})
+	g.refuses("lost", client.ErrLostKey)
+	g.refuses("since the backup", client.ErrLostKey)
+	g.repeats("kept", kept)
+	g.savesAnew("new")
+}
+
+func TestAnOldOrderIsNotSavedAgainIfOnlyLaterSlipsAreKept(t *testing.T) {
+	t.Parallel()
 	knownbug.Fails(t, 1657, `the repeat is saved again`, func(t *testing.T) {
 		g := newOldGrid(t)
 		g.saveOld(g.unmarkedDraft("lost"))
-		g.writeSlip(g.ownOutbox(), "kept", g.saveOld(g.unmarkedDraft("kept")), nil)
+		g.writeSlip(g.ownOutbox(), "kept", g.saveOld(g.oldDraft("kept")), nil)
 		g.switchToKeys()
 		g.mustUpgrade(client.UpgradeOptions{})
 		_, o := g.start(g.profile)

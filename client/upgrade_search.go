@@ -75,6 +75,9 @@ func (s *oldSearch) run(ctx context.Context, slips []oldrefs.Slip) (o oldrefs.Ou
 		}
 		o = oldrefs.Decide(s.sorted(), slips)
 		if len(o.ToJudge) == 0 {
+			o.ToJudge = oldrefs.FirstUnread(o, s.sorted())
+		}
+		if len(o.ToJudge) == 0 {
 			return o, nil
 		}
 	}

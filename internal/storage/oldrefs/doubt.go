@@ -51,6 +51,20 @@ type Evidence struct {
 	Before  *List  // or nil; the slips that it was made from may have been deleted since, as the guide allows
 }
 
+// FirstUnread returns the earliest trade that has a reference, if it must be read to tell whether release 0.1.0 saved it: see WithDoubts.
+// The trades are in order.
+func FirstUnread(o Outcome, trades []Trade) []share.ID {
+	named := make(map[share.ID]bool)
+	for _, e := range o.Entries {
+		named[e.ID] = !e.Void
+	}
+	i := slices.IndexFunc(trades, func(t Trade) bool { return named[t.ID] })
+	if o.Unnamed == 0 || i < 0 || trades[i].Standing != Unjudged {
+		return nil
+	}
+	return []share.ID{trades[i].ID}
+}
+
 // WithDoubts returns the entries of a list for an Outcome of some trades.
 func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 	slipped, positions := make(map[share.Mark]bool), make(map[share.ID]uint64)
@@ -78,10 +92,12 @@ func WithDoubts(o Outcome, trades []Trade, ev Evidence) []Entry {
 			entries[i].Doubt = Freed
 		}
 	}
+	// Only release 0.1.0 saved a reference with no mark. If the member used that, any other trade with no mark may have lost its slip.
+	usedFirstRelease := slices.ContainsFunc(trades, func(t Trade) bool { return named[t.ID] && t.Standing == Binding && !t.Marked })
 	for _, t := range trades {
 		switch {
 		case named[t.ID], t.Marked:
-		case t.Standing == Binding && ev.mayHaveLostSlipOf(t):
+		case t.Standing == Binding && (usedFirstRelease || ev.mayHaveLostSlipOf(t)):
 			entries = append(entries, Entry{Mark: t.Order, ID: t.ID, Doubt: Unnamed})
 		case t.Standing == WrittenOff:
 			entries = append(entries, Entry{ID: t.ID, Doubt: Unread})
