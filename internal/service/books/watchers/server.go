@@ -45,14 +45,14 @@ var (
 
 // A Server serves the watchers of one process.
 type Server struct {
-	settings  Settings
-	source    Source
-	log       *slog.Logger
-	tls       *tls.Config
-	handovers *handovers
-	ready     chan struct{} // closed at the first news
-	arriving  *semaphore.Weighted
-	tasks     sync.WaitGroup
+	settings   Settings
+	source     Source
+	log        *slog.Logger
+	handshakes *handshakes
+	handovers  *handovers
+	ready      chan struct{} // closed at the first news
+	arriving   *semaphore.Weighted
+	tasks      sync.WaitGroup
 
 	mu         sync.Mutex
 	horizon    Horizon
@@ -69,7 +69,7 @@ func NewServer(settings Settings, source Source, log *slog.Logger) *Server {
 	config := pin.Server(sign.KeyFromSeed(settings.Seed))
 	config.ClientAuth, config.NextProtos = tls.RequireAnyClientCert, officeapi.WatchProtocols()
 	return &Server{
-		settings: settings, source: source, log: log, tls: config, handovers: newHandovers(source), ready: make(chan struct{}),
+		settings: settings, source: source, log: log, handshakes: newHandshakes(config), handovers: newHandovers(source), ready: make(chan struct{}),
 		members: make(map[string][]*watcher), waiting: make(map[*watcher]struct{}), arriving: semaphore.NewWeighted(maxArriving),
 	}
 }
@@ -212,7 +212,7 @@ func (s *Server) open(ctx context.Context, raw net.Conn) *watcher {
 	if err != nil {
 		return nil
 	}
-	conn, err := pin.Accept(ctx, stream, s.tls)
+	conn, err := s.handshakes.accept(ctx, stream)
 	if err != nil {
 		return nil
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // thisProgram is the one that runs, even if an upgrade has replaced its file. So a worker is always of its pool's build.
@@ -68,6 +70,18 @@ func receiveSocket(from *net.UnixConn, buf []byte) (net.Conn, error) {
 	}
 	socketOf(conn).SetKeepAlive(false) // FileConn turns it on
 	return &rewound{conn, bytes.Clone(buf[:n])}, nil
+}
+
+// lastHeard returns how long ago a connection's latest bytes arrived, even if that was before it was accepted, or zero if that is unknown.
+func lastHeard(socket *net.TCPConn) (ago time.Duration) {
+	if file, err := socket.SyscallConn(); err == nil {
+		file.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				ago = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return ago
 }
 
 // cpuTime returns what this process has used.

@@ -17,4 +17,6 @@ func socketPair(bool) (*net.UnixConn, *os.File, error)      { return nil, nil, e
 func sendSocket(*net.UnixConn, *net.TCPConn, []byte) error  { return errOneProcess }
 func receiveSocket(*net.UnixConn, []byte) (net.Conn, error) { return nil, errOneProcess }
 
+func lastHeard(*net.TCPConn) time.Duration { return 0 }
+
 func cpuTime() time.Duration { return 0 }

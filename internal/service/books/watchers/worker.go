@@ -40,6 +40,7 @@ type worker struct {
 	service       *service
 	handed, ended atomic.Int64 // connections; the worker reports the second with each call of Next
 	handing       sync.Mutex
+	queued        atomic.Int64 // the connections that wait for that lock
 }
 
 func startWorker(ctx context.Context, settings Settings, source Source, log io.Writer) (_ *worker, err error) {
@@ -81,10 +82,16 @@ func (w *worker) run() error {
 
 func (w *worker) load() int { return int(w.handed.Load() - w.ended.Load()) }
 
-// hand passes on a connection that has been counted, with what was read from it.
+// hand passes on a connection that has been counted, with what was read from it. In a crowd it passes over one that has waited too long.
 func (w *worker) hand(socket *net.TCPConn, hello []byte) error {
+	w.queued.Add(1)
+	defer w.queued.Add(-1)
 	w.handing.Lock()
 	defer w.handing.Unlock()
+	if w.queued.Load() > maxArriving && lastHeard(socket) > handWait {
+		w.handed.Add(-1)
+		return nil
+	}
 	w.hands.SetWriteDeadline(time.Now().Add(handTimeout))
 	err := sendSocket(w.hands, socket, hello)
 	if err != nil {
