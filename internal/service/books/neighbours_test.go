@@ -4,9 +4,13 @@ package books_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,4 +160,56 @@ func TestFarDatesAddFewDaysToTheTotals(t *testing.T) {
 	if _, summary := statement(t, b, office.Period{From: last.Start, To: last.End, AsOf: 1}); summary.OneSidedSince != 1 {
 		t.Errorf("the last sale's period has the summary %+v", summary)
 	}
+}
+
+// The summaries are shared by views of different moments, which only readers beside a writer can show.
+func TestAnswersStayTrueWhileTradesComeAndReturn(t *testing.T) {
+	onBoth(t, func(t *testing.T, newDatabase func(testing.TB) string) {
+		const settled, steps, perStep = 60, 12, 20
+		m := markettest.New(t, names...)
+		trades := adjustedMedley(t, m, settled+steps*perStep)
+		b := open(t, newDatabase(t), m, trades[:settled]...)
+		closed := days(time.October, 31, 0, 1)
+		closed.Member, closed.AsOf = "bob", settled
+		answer := func() (text string, err error) {
+			summary, err := b.Items(t.Context(), closed, b.Position(), func(s *office.Share) error {
+				text += fmt.Sprintln(*s)
+				return nil
+			})
+			if err != nil {
+				return "", err
+			}
+			_, paging := b.Page(t.Context(), watchers.Span{Member: "bob", Through: b.Position()})
+			_, listing := b.Gap(t.Context(), "bob", b.Position(), books.Past{})
+			return fmt.Sprint(text, summary.Refused, summary.Without), errors.Join(paging, listing)
+		}
+		want, err := answer()
+		must(t, err)
+		var done atomic.Bool
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer done.Store(true)
+		for range 3 {
+			readers.Go(func() {
+				for !done.Load() {
+					got, err := answer()
+					if !errors.Is(err, client.ErrUnavailable) && (err != nil || got != want) {
+						t.Errorf("the closed period has\n%s\nand not\n%s\n%v", got, want, err)
+						return
+					}
+				}
+			})
+		}
+		for length := settled + perStep; length <= len(trades); length += perStep {
+			must(t, b.Follow(t.Context(), source{m.Roster, writeOff(trades[:length], func(position uint64) bool { return position%3 == 0 })}))
+			if (length-settled)%(3*perStep) == 0 {
+				must(t, b.RetryLost(t.Context(), spanSource{source{m.Roster, trades}}))
+			}
+		}
+		page, err := b.Page(t.Context(), watchers.Span{Member: "bob", Through: b.Position()})
+		whole := slices.DeleteFunc(newModel(t, m, trades).entries(trades, 0), func(e watchers.Entry) bool { return e.Author != "bob" && e.Counterparty != "bob" })
+		if err != nil || !sameEntries(page.Entries, whole) {
+			t.Errorf("in the end, bob's page is not the model's: %v", err)
+		}
+	})
 }
