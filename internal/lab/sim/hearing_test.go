@@ -188,10 +188,10 @@ func (h *hearing) measure(scene string) (listed, read spread) {
 	return listed, read
 }
 
-// stall has each node's host answer late by a time that changes every so often, until ctx ends. A tenth are ten times as late as most.
+// stall has the host of each node and gateway answer late by a time that changes every so often, until ctx ends. A tenth are ten times as late as most.
 func (h *hearing) stall(ctx context.Context, usual time.Duration) {
 	const spell = 150 * time.Millisecond
-	for i, p := range h.Nodes() {
+	for i, p := range slices.Concat(h.Nodes(), h.Gateways) {
 		dice, mean := rand.New(rand.NewPCG(uint64(i), 1)), usual
 		switch i % 10 {
 		case 0:
@@ -236,5 +236,13 @@ func TestHearingOnNoisyHosts(t *testing.T) {
 	runHearing(t, "", func(t *testing.T, h *hearing) {
 		h.stall(h.Context(), *hearingNoise)
 		h.measure("noisy")
+		lost := func(host netip.Addr) bool { return host.As4()[3]%crestSites == crestSites-1 }
+		h.members = slices.DeleteFunc(h.members, func(m *client.Member) bool {
+			return slices.ContainsFunc(h.Gateways, func(p *Process) bool { return p.Name == m.Gateway() && lost(p.IP) })
+		})
+		time.AfterFunc(*hearingLength/2+2*time.Second, func() {
+			h.Network.Cut(func(from, to netip.Addr) bool { return lost(from) != lost(to) })
+		})
+		h.measure("as a site is lost")
 	})
 }

@@ -64,7 +64,7 @@ type Congestion struct {
 func NewCongestion(grantClaim []byte) *Congestion {
 	return &Congestion{
 		GrantClaim: grantClaim, window: firstWindow,
-		rotation: rotation{latest: make(map[*Gateway]entryTime)}, speeds: speeds{usual: make(map[*Gateway]entryTime)},
+		rotation: rotation{latest: make(map[*Gateway]entryTime)}, speeds: speeds{usual: make(timings), blockAges: make(timings)},
 	}
 }
 

@@ -68,6 +68,6 @@ func (t *Transfer) inTurn(m *Caller) (_ *Caller, served func()) {
 		if took < m.pool.patience/2 { // no hedge has served it, and the rest of its time was spent on opening it
 			took = t.winner.took
 		}
-		c.speeds.note(g, took)
+		c.speeds.usual.note(g, took)
 	}
 }

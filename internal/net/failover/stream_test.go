@@ -83,6 +83,31 @@ func TestEntriesThatAFullGatewayHasShedGoFirstAndFewerAtOnce(t *testing.T) {
 	})
 }
 
+// The first gateway is the quickest with entries, and holds blocks back. The last is slow with both.
+func TestPagesGoToTheGatewayWhoseBlocksAreYoungest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		s, entries, ages := newBareStream(t, 3), []time.Duration{10 * ms, 40 * ms, 200 * ms}, []time.Duration{900 * ms, 100 * ms, 300 * ms}
+		all, asked := s.member.pool.gateways, make([]int, 3)
+		if s.link.PageGateway(s.member) != nil {
+			t.Error("a quiet stream has left its own gateway")
+		}
+		s.link.NotePage(all[2], ages[2])
+		for range 500 {
+			for i, g := range all {
+				s.link.speeds.usual.note(g, entries[i])
+			}
+			i := slices.Index(all, s.link.PageGateway(s.member))
+			asked[i]++
+			s.link.NotePage(all[i], ages[i])
+			time.Sleep(200 * ms)
+		}
+		if asked[0] > 2 || asked[2] > int(tryPagesEvery/(200*ms)) {
+			t.Errorf("in 100 s the gateways were asked for %v pages", asked)
+		}
+	})
+}
+
 // Five of twenty gateways are near. One of those turns slow, as a liar may that has attracted the stream.
 func TestABusyStreamKeepsToTheQuickestGateways(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
