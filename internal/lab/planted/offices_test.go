@@ -28,7 +28,7 @@ var officeBugs = []bug{
 	}, []string{"P47: an office showed a stranger"}},
 
 	{"a cancellation ends nothing", []edit{
-		{officePosting, "ends: v.Ends", "ends: false"},
+		{officePosting, "if v.Ends || ", "if "},
 	}, []string{"P45: a deal that had ended was shown as live", "P46: an office's tables differ", "P46: a statement is not the sum"}},
 
 	{"a price is rounded", []edit{
