@@ -194,5 +194,8 @@ func TestTheStagesOfABatch(t *testing.T) {
 			n, signing.Milliseconds()/int64(n), acking.Milliseconds()/int64(n), acks[n*9/10].Milliseconds(), float64(unsigned)/float64(n),
 			log.spares.Load()/int64(n), log.farSpares.Load()/int64(n), log.gatewayBytes.Load()/int64(trades)/1000,
 			waits[len(waits)/2].Milliseconds(), waits[len(waits)*99/100].Milliseconds())
+		if faultless := *stagesDead == 0 && !*stagesLost && !*stagesLiars; faultless && 4*log.farSpares.Load() > log.spares.Load() {
+			t.Error("over a quarter of the spares came from other sites")
+		}
 	})
 }

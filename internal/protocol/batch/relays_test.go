@@ -109,6 +109,19 @@ func TestRelaysThatWithholdSoonCostASearchOnlyATripBetweenSites(t *testing.T) {
 	}
 }
 
+// Every relay of one column fails, so the dealer turns to the signers. Two of the first have withheld spares before.
+func TestSignersThatWereOvertakenAsRelaysAreAskedLast(t *testing.T) {
+	w, d, sources := nearSearch(t)
+	const liars = quorum.Seats(1<<7 | 1<<11)
+	search(t, sources, d, w.Now, acrossSites(liars))
+	search(t, sources, d, w.Now.Add(time.Second), func(r batch.Request) (time.Duration, bool) {
+		if r.From == r.Column && liars.Has(r.From) {
+			t.Errorf("seat %d was asked for its column", r.From)
+		}
+		return roundTrip, r.Column != 6
+	})
+}
+
 // In an overload the gateway names only two relays for each column, which may be neighbours all the same.
 func TestSlowNeighboursAreNotPassedInAnOverload(t *testing.T) {
 	w, d, sources := nearSearch(t)

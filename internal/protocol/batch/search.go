@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -126,7 +127,9 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 	for _, signed := range d.Cover.Signed {
 		search.signers = append(search.signers, Request{signed.Seat, signed.Seat})
 	}
-	slices.SortStableFunc(search.signers, func(a, b Request) int { return s.failed[a.From].Compare(s.failed[b.From]) })
+	slices.SortStableFunc(search.signers, func(a, b Request) int {
+		return cmp.Or(s.failed[a.From].Compare(s.failed[b.From]), s.overtaken[a.From]-s.overtaken[b.From])
+	})
 	return search
 }
 
