@@ -106,6 +106,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [whole-deals-with-a-push](whole-deals-with-a-push.md) | What whole deals gained when polls gave way to a push, at one site and at four, and what binds next. |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind the release's figures on one machine: whole deals, an aged index and overloads. |
 | [whole-deals-on-the-grid](whole-deals-on-the-grid.md) | Where the time of 20,000 whole deals a second goes at full size, beside the limits, and what binds. |
+| [the-beat-and-the-block](the-beat-and-the-block.md) | A beat that follows the dealers' room, rounds on a network that turns slow, and what a dead proposer costs. |
 | [the-grid-with-room](the-grid-with-room.md) | The round's final figures at full size, on machines that are under half full in calm. |
 | [the-small-grid](the-small-grid.md) | What binds 64 dealers of one core each, and what the changes to waiting gained there. |
 | [confirmations-in-lists](confirmations-in-lists.md) | Cheaper reads after a handover, why they were taken out, and what came back. |
