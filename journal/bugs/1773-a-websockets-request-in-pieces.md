@@ -1,13 +1,15 @@
 # 1773. A request for a WebSocket is refused if TCP cuts it early
 
-**Status: open.**
+**Status: fixed.**
 
 **Found by.** An independent tester, a model, on real processes of 0.4.0.
 
 **How it showed.** If the request's first segment had 5 to 13 bytes, the office answered 400. Behind a proxy that cut streams into pieces of 1 or 7 bytes, TypeScript's watch over a WebSocket never connected.
 
-**Cause.** `front.sort` judges by the bytes that the failed TLS handshake happened to read.
+**Cause.** `front.sort` judged by the bytes that the failed TLS handshake happened to read.
 
-**Fix.** None yet, and none was tried. It should read on for as long as those are a prefix of the request line.
+**Fix.** It reads on for as long as those are a prefix of the request line.
 
-**Test.** `TestARequestForAWebSocketMayComeInPieces`, which is expected to fail.
+**Cost.** None. The tester's proxy was not run again.
+
+**Test.** `TestARequestForAWebSocketMayComeInPieces`.

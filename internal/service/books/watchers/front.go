@@ -87,14 +87,21 @@ func (f *front) Accept() (net.Conn, error) {
 
 var errHelloRead = errors.New("the hello is read")
 
-// readHello returns the bytes that it has read, and the protocols that they offer if they are a hello. It writes nothing.
+// readHello returns the bytes that it has read, and the protocols that they offer if they are a hello.
+// They are enough for asksForWebSocket. It writes nothing.
 func readHello(raw net.Conn) (read []byte, protocols []string) {
 	var taken bytes.Buffer
 	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		protocols = hello.SupportedProtos
 		return nil, errHelloRead
 	}}
-	tls.Server(mute{raw, io.TeeReader(io.LimitReader(raw, pin.FromClient), &taken)}, config).Handshake() // it always fails
+	in := io.TeeReader(io.LimitReader(raw, pin.FromClient), &taken)
+	tls.Server(mute{raw, in}, config).Handshake() // it always fails
+	for mayAskForWebSocket(taken.Bytes()) {
+		if _, err := io.CopyN(io.Discard, in, 1); err != nil {
+			break
+		}
+	}
 	return taken.Bytes(), protocols
 }
 

@@ -31,9 +31,15 @@ var errIdleFrames = errors.New("the WebSocket sends frames that carry nothing")
 // upgrader lets in every origin, since a page has nothing to show but a member's key.
 var upgrader = websocket.Upgrader{ReadBufferSize: 512, WriteBufferSize: 4 << 10, CheckOrigin: func(*http.Request) bool { return true }}
 
-// asksForWebSocket reports whether the first bytes of a connection are a page's request for a watch.
-func asksForWebSocket(first []byte) bool {
-	return bytes.HasPrefix(first, []byte("GET "+officeapi.WatchPath+" "))
+// requestLine is how a page's request for a watch begins.
+const requestLine = "GET " + officeapi.WatchPath + " "
+
+// asksForWebSocket reports whether the first bytes of a connection are such a request.
+func asksForWebSocket(first []byte) bool { return bytes.HasPrefix(first, []byte(requestLine)) }
+
+// mayAskForWebSocket reports whether they are too few to tell.
+func mayAskForWebSocket(first []byte) bool {
+	return len(first) < len(requestLine) && string(first) == requestLine[:len(first)]
 }
 
 // streamOf returns the stream on which a watcher's TLS runs, which is its connection or a WebSocket on that. It closes raw if it fails.
