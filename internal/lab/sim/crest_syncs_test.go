@@ -24,12 +24,17 @@ func (r *crest) caught(closed time.Time) (waits []time.Duration) {
 }
 
 // The syncs are as slow as those of a busy virtual machine. A trade that a closing catches makes two saves at most.
-func TestSyncsInARowAtAClosing(t *testing.T) {
+func TestSyncsInARowAtAClosing(t *testing.T) { closeOnSlowDisks(t, 0) }
+
+func TestSyncsInARowAtAClosingBesideADeadThird(t *testing.T) { closeOnSlowDisks(t, (*crestSeats-1)/3) }
+
+func closeOnSlowDisks(t *testing.T, dead int) {
 	var each atomic.Int64
 	o := crestOptions()
 	o.Pool, o.Gateways, o.Writing = 4, 2*crestSites, slowSyncs(&each)
 	Run(t, o, func(t *testing.T, c *Cluster) {
 		r := newCrest(t, c)
+		r.killDealers(dead)
 		each.Store(int64(20 * time.Millisecond))
 		defer each.Store(0)
 		closed := r.handOver()

@@ -120,6 +120,15 @@ func (r *crest) trade() (stop func()) {
 	}
 }
 
+// killDealers stops so many, and gives the rest time to notice.
+func (r *crest) killDealers(count int) {
+	dealers := slices.DeleteFunc(slices.Clone(r.Nodes()), func(p *Process) bool { return !p.Status().Dealer })
+	for _, p := range dealers[:count] {
+		p.Crash()
+	}
+	time.Sleep(10 * time.Second)
+}
+
 // handOver calls a round amid trades, and returns when the first node had the closing block.
 func (r *crest) handOver() (closed time.Time) {
 	stop := r.trade()
@@ -213,11 +222,7 @@ func TestAHandoverAtTheCrestBesideADeadThird(t *testing.T) {
 	t.Parallel()
 	Run(t, crestOptions(), func(t *testing.T, c *Cluster) {
 		r := newCrest(t, c)
-		dealers := slices.DeleteFunc(slices.Clone(c.Nodes()), func(p *Process) bool { return !p.Status().Dealer })
-		for _, p := range dealers[:(len(dealers)-1)/3] {
-			p.Crash()
-		}
-		time.Sleep(10 * time.Second)
+		r.killDealers((*crestSeats - 1) / 3)
 		r.check(r.handOver(), time.Second)
 	})
 }
