@@ -256,4 +256,5 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [a-deals-standing](a-deals-standing.md) | How an office tells both parties where a deal stands, beside members of the release before, and what that costs. |
 | [a-members-own-cost](a-members-own-cost.md) | How an office proves one member's answer without reading everybody's withdrawals, voids and recovered trades, and what the first caller still pays. |
 | [the-offices-one-writer](the-offices-one-writer.md) | Why watchers that caught up slowed an office's intake, and how soon a commit and its news can follow a trade. |
+| [hearing-at-the-office](hearing-at-the-office.md) | Where a deal waits in an office beside 67,000 watchers, and why a lost office's members now dial another within 40 s. |
 | [the-seconds-of-a-handover](the-seconds-of-a-handover.md) | The syncs in a row that a new committee waited for, what each of three cures gained, and why one machine gained nothing. |
