@@ -26,16 +26,19 @@ import (
 var (
 	crowdSeats    = flag.Int("crowd-seats", 16, "the seats of the test of a crowd; 64 take ten minutes")
 	crowdGateways = flag.Int("crowd-gateways", 20, "its gateways")
+	crowdRate     = flag.Int("crowd-rate", 20, "the saves of each gateway in a second")
 	crowdDead     = flag.Int("crowd-dead", 0, "how many of its dealers are dead")
+	crowdMute     = flag.Int("crowd-mute", 0, "how many keep their links, and take no part in ordering")
 	crowdStall    = flag.Duration("crowd-stall", 6*time.Millisecond, "how late most of its hosts answer, as a mean")
 	crowdSync     = flag.Duration("crowd-sync", 4*time.Millisecond, "how long its syncs take")
 	crowdLength   = flag.Duration("crowd-length", 6*time.Second, "for how long it times saves")
 )
 
-// A batchLog holds when each batch's first certificate left its gateway.
+// A batchLog holds when each batch's first certificate left its gateway. It also drops the votes of a mute dealer.
 type batchLog struct {
 	peer.Network
 	certified *sync.Map // by batch.ID, a time.Time
+	mute      func() bool
 }
 
 func (n batchLog) Send(to peer.Addr, m peer.Method, data []byte) {
@@ -43,7 +46,9 @@ func (n batchLog) Send(to peer.Addr, m peer.Method, data []byte) {
 	if m == remote.Certify && wire.Unmarshal(data, &o) == nil {
 		n.certified.LoadOrStore(o.Certificate.Batch, time.Now())
 	}
-	n.Network.Send(to, m, data)
+	if m != remote.Vote || !n.mute() {
+		n.Network.Send(to, m, data)
+	}
 }
 
 type durations []time.Duration
@@ -60,14 +65,15 @@ func (d durations) spread() [4]int64 {
 
 // Each trade is so large that its batch makes both trips, as every batch does under load.
 func TestSavesInACrowd(t *testing.T) {
-	const perGateway, warmUp = 20, 6 * time.Second
+	const warmUp = 6 * time.Second
 	var syncs atomic.Int64
 	var votes voteCount
 	var certified sync.Map
 	Run(t, Options{
 		Seats: *crowdSeats, Gateways: *crowdGateways, Writing: slowSyncs(&syncs), Latency: acrossFourSites,
-		Wrap: func(_ context.Context, _ *Process, links peer.Network) peer.Network {
-			return batchLog{countedVotes{links, &votes}, &certified}
+		Wrap: func(_ context.Context, p *Process, links peer.Network) peer.Network {
+			mute := func() bool { return syncs.Load() > 0 && p.Seat > 0 && p.Seat <= *crowdMute }
+			return batchLog{countedVotes{links, &votes}, &certified, mute}
 		},
 	}, func(t *testing.T, c *Cluster) {
 		g := startGrid(t, c, 20**crowdGateways)
@@ -92,7 +98,7 @@ func TestSavesInACrowd(t *testing.T) {
 		var first uint64
 		var messages int64
 		for from := time.Now().Add(warmUp); time.Since(from) < *crowdLength; {
-			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(perGateway**crowdGateways)))
+			time.Sleep(time.Duration(dice.ExpFloat64() * float64(time.Second) / float64(*crowdRate**crowdGateways)))
 			m, began := members[dice.IntN(len(members))], time.Now()
 			if began.After(from) && first == 0 {
 				first, messages = nodes[0].Status().Height, votes.messages.Load()

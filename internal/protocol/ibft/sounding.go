@@ -40,12 +40,8 @@ func (s *sounding) take(e Sounded, now Time) {
 	s.roundTrip, s.ended, s.next = e.RoundTrip, now, max(s.next, now+min(soundingGap*e.RoundTrip, renewAfter))
 }
 
-// noteSeal forgets a round trip that a whole turn has beaten, as after a short outage.
-func (s *sounding) noteSeal(took Time) {
-	if took < s.roundTrip/2 {
-		s.roundTrip = 0
-	}
-}
+// noteSeal corrects a round trip that was timed in a stall or a short outage. A turn takes one and a half at least.
+func (s *sounding) noteSeal(took Time) { s.roundTrip = min(s.roundTrip, max(0, took)*2/3) }
 
 // at returns the round trip that holds at some time, or 0.
 func (s *sounding) at(now Time) Time {

@@ -64,6 +64,16 @@ func TestASoundingLengthensNoWaitForLong(t *testing.T) {
 	}
 }
 
+// The dealer itself stalled as it sounded. Beside f liars, its patience alone would lengthen their turns.
+func TestAnOrdinaryTurnCorrectsASounding(t *testing.T) {
+	b := newBench(3)
+	b.give(Sounded{150 * ms})
+	b.now = b.start + 90*ms
+	if b.endHeight(true); least(b.schedule.sounding.at(b.now)) != 240*ms {
+		t.Errorf("after a turn of 90 ms, the round trip counts as %v", b.schedule.sounding.at(b.now))
+	}
+}
+
 func TestMuteLiarsGainNoWaitByASounding(t *testing.T) {
 	t.Parallel()
 	if got := holds(t, scenario{Seats: 64, Faulty: mute, Voting: toAll, Link: 15 * ms, For: 5 * second}, 2*second); got.LongestWait > LeastWait {
