@@ -258,3 +258,4 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [the-offices-one-writer](the-offices-one-writer.md) | Why watchers that caught up slowed an office's intake, and how soon a commit and its news can follow a trade. |
 | [hearing-at-the-office](hearing-at-the-office.md) | Where a deal waits in an office beside 67,000 watchers, and why a lost office's members now dial another within 40 s. |
 | [the-seconds-of-a-handover](the-seconds-of-a-handover.md) | The syncs in a row that a new committee waited for, what each of three cures gained, and why one machine gained nothing. |
+| [spares-from-next-door](spares-from-next-door.md) | Why dealers fetch spares within their own site, and what the cover before the vote and one trip would gain and risk. |

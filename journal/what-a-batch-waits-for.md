@@ -107,5 +107,6 @@ It is not in because a standby could then make a dealer read and decode 22 colum
 3. **Let a block start before the last has ended,** and wait for no batch on a crowded ledger.
 4. **Keep a pool's machine under two thirds busy,** with standbys that give way or run elsewhere.
 
+The first two were [later tried on the real code](spares-from-next-door.md#the-cover-before-the-vote-and-one-trip).
 With the spares aside, shares in the first trip, phases, standbys that give way and such blocks, the model gives 351 ms on these hosts, with a p99 of 663, and 295 on quiet ones. It still makes the second trip, and does not make a commit wait for spares.
 The member's trips and half a beat add 150 ms. So **a p99 of 1 s looks within reach, and a median of 210 ms does not.** That also needs a beat of 100 ms, which costs each dealer 0.3 of a core that these machines lack.
