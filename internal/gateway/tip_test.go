@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/sealed/internal/base/code"
@@ -60,6 +61,7 @@ func TestAProofOfTheTipFailsAtOnceWithTooFewDealers(t *testing.T) {
 	simulate(t, 4, func(t *testing.T, r *rig) {
 		dealers := &undecided{fakeDealers: r.fakeDealers}
 		client := r.startGatewayOn(dealers)
+		synctest.Wait() // the gateway's own search for the tip has asked every dealer, or its last call would be one of the two
 		dealers.until.Store(time.Now().Add(time.Hour).UnixNano())
 		dealers.unreached.Store(2)
 		began := time.Now()
