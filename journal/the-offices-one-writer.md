@@ -41,3 +41,31 @@ But a commit takes all that has come during the one before, so they grow by them
 **Not built.**
 - A smaller limit on a commit would smooth the news of an office that is behind. But a database 30 ms away pays about a dozen round trips for each, and with 8,192 it would by arithmetic no longer hold 20,000 a second.
 - Pushing before the commit would save about 10 ms. But only the insertion tells whether an acceptance repeats a deal, and a page must find whatever has been in the news.
+
+## Three releases in turn
+
+Each build ran three times, in turn, on the same four cores, while the machine's load average was about 40. A run has 100,000 deals at 20,000 a second, or 150,000 at full speed. These are all the runs, in order.
+
+| | 0.4.0 | 0.4.1 | With these changes |
+|---|---|---|---|
+| SQLite alone: the median, ms | 50, 52, 56 | 50, 57, 53 | **26, 32, 30** |
+| Its p99 | 87, 92, 86 | 84, 90, 98 | 51, 64, 64 |
+| Its µs of CPU a deal | 42, 48, 52 | 44, 57, 48 | 45, 51, 48 |
+| SQLite beside pagers: the median | 103, 74, 73 | 75, 153, 161 | **31, 42, 36** |
+| Its p99 | 217, 139, 117 | 117, 423, 314 | 56, 92, 115 |
+| Its thousands of pages a second | 19, 24, 24 | 13, 9, 9 | 13, 9, 10 |
+| PostgreSQL alone: the median | 62, 70, 70 | 69, 72, 65 | **29, 31, 34** |
+| Its p99 | 94, 111, 117 | 109, 106, 101 | 51, 62, 70 |
+| PostgreSQL beside pagers: the median | 91, 79, 64 | 68, 76, 69 | **29, 31, 36** |
+| Its p99 | 210, 145, 106 | 125, 137, 112 | 61, 66, 95 |
+| Its thousands of pages a second | 4.4, 4.3, 5.4 | 2.8, 2.8, 2.9 | 3.3, 3.2, 2.4 |
+| Thousands of deals a second at full speed on SQLite, from the worst run to the best | 69, 69, 70 | 61, 74, 79 | 73, 91, 92 |
+| The same on PostgreSQL | 65, 71, 75 | 61, 69, 73 | 59, 77, 89 |
+
+So 0.4.1 had not slowed the intake by itself, as we had feared. But it halved the rate of pages, probably since each now looks for its deals' adjustments, and for amendments. **That is not won back:** on SQLite a page is cheaper again, and gets fewer cores.
+
+## What stands in the way
+
+- Half of the 30 ms that are left is the wait for 512 trades in this benchmark's steady stream, and the rest is the floor. A real office gets whole blocks, and opening those takes far longer than all of this.
+- A page of a few trades takes up to eight queries. At 10,000 a second, the 17,000 watchers that come over from a lost office take under 2 s. On a distant PostgreSQL each query is a round trip, and they are not pipelined.
+- Over 1,200,000 deals, single commits of 1,000 took 100 to 190 ms four times. That was not traced, and may be the disk or the benchmark's own large heap.
