@@ -259,3 +259,5 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [hearing-at-the-office](hearing-at-the-office.md) | Where a deal waits in an office beside 67,000 watchers, and why a lost office's members now dial another within 40 s. |
 | [the-seconds-of-a-handover](the-seconds-of-a-handover.md) | The syncs in a row that a new committee waited for, what each of three cures gained, and why one machine gained nothing. |
 | [spares-from-next-door](spares-from-next-door.md) | Why dealers fetch spares within their own site, and what the cover before the vote and one trip would gain and risk. |
+| [gatherers](gatherers.md) | What a batch costs a dealer beside 21 dead ones, how much of that is the floor, and why most dealers now fetch their spares in one call. |
+| [a-gateways-backlog](a-gateways-backlog.md) | What took a gateway to 2.2 GB after a halt, what it keeps now, and what has yet to be shown. |

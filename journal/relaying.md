@@ -21,4 +21,4 @@ In the second, only probes take a random way, and everything else answers along 
 Serials stop replays before any check. They begin at the wall clock, so a dealer that restarts with its clock set back is not relayed until that has caught up, or the epoch ends.
 Each author has 2 MiB a second at each dealer, and a signature counts as 32 KiB. So 21 liars can have a dealer check some 1,300 signatures a second. That figure is computed, and not measured.
 
-**Not relayed.** Spare columns, handovers' whispers and catching up still need direct links to enough dealers. A relayed proposal is not abridged.
+**Not relayed.** Handovers' whispers and catching up still need direct links to enough dealers. So did spare columns, until [bug 1920](bugs/1920-a-large-batch-needed-direct-links.md). A relayed proposal is not abridged.

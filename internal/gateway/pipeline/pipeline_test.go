@@ -125,7 +125,9 @@ func (s *sim) step() {
 		}
 		s.spares += c.Seats.Len() * min(int(s.Scope.Size)-len(c.Trip.Signed), s.Scope.Size.Faulty())
 		for _, r := range c.Trip.Relays {
-			s.relayed[r.From]++
+			if !c.Late {
+				s.relayed[r.From]++
+			}
 		}
 		s.deliver(c.Batch.ID, c.Seats)
 	}

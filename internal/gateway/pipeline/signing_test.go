@@ -158,16 +158,16 @@ func TestTheFirstTripDoesNotWaitForSeatsThatAreAlwaysTooLate(t *testing.T) {
 	}
 }
 
-// Beside 21 dead dealers, one signs before all the others, but is so short of CPU that it acknowledges long after them.
+// Beside 21 mute dealers, one signs before all the others, but is so short of CPU that it acknowledges long after them.
 func TestADealerThatIsBehindWithItsAcksGathersForNobody(t *testing.T) {
 	const ms, laggard, batches = time.Millisecond, 21, 20
 	s := newSim(t, sharetest.New(t, 64), 1)
-	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(seat) * ms / 4, seat >= laggard }
+	s.signs = func(seat int) (time.Duration, bool) { return time.Duration(seat-laggard) * ms, true }
 	s.answer = func(seat int) (time.Duration, bool) {
 		if seat == laggard {
 			return 300 * ms, true
 		}
-		return 20 * ms, seat > laggard
+		return time.Duration(seat-laggard) * ms, true
 	}
 	s.load(signingRate, batches*batch.ShortestBeat)
 	s.run()
