@@ -261,3 +261,4 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [spares-from-next-door](spares-from-next-door.md) | Why dealers fetch spares within their own site, and what the cover before the vote and one trip would gain and risk. |
 | [gatherers](gatherers.md) | What a batch costs a dealer beside 21 dead ones, how much of that is the floor, and why most dealers now fetch their spares in one call. |
 | [a-gateways-backlog](a-gateways-backlog.md) | What took a gateway to 2.2 GB after a halt, what it keeps now, and what has yet to be shown. |
+| [hearing-a-block](hearing-a-block.md) | Why an office waited for the slowest of many dealers and gateways, what each cure gained, and how a stream reads in order behind full gateways. |

@@ -14,6 +14,7 @@
 //   - verdict.go says when a call gives up, and with which error.
 //
 // A stream's calls also share a [Congestion] window, which bounds the bytes that are in flight.
+// crowding.go bounds its entries behind full gateways, and speeds.go and rotation.go choose their gateways.
 //
 // docs/spec/overload.md lists the limiters, and docs/spec/client.md gives the waits.
 package failover
