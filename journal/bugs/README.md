@@ -341,6 +341,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1543](1543-a-node-took-another-kind-of-key-for-its-own.md) | A node took a gateway's key file for its own | fixed |
 | [1731](1731-a-dead-gateway-kept-an-agent-on-its-retired-key.md) | A dead gateway kept an agent on its retired key | fixed |
 | [1736](1736-a-cut-off-gateway-called-a-newcomer-unknown.md) | A gateway that was cut off called a newcomer unknown | fixed |
+| [1800](1800-offices-starved-behind-full-gateways.md) | Behind full gateways an office read ahead, while its oldest entry waited for a minute | fixed |
 
 ## The Go client and its proofs
 
@@ -470,7 +471,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1644](1644-an-old-order-was-saved-again.md) | An order from before version 4 was saved twice once its slip was lost | fixed |
 | [1645](1645-a-freed-reference-swallowed-an-order.md) | A freed reference swallowed an equal order | fixed |
 | [1646](1646-quotes-around-a-backslash-made-a-second-order.md) | Quotes around a key with a backslash made a second order | fixed |
-| [1657](1657-one-lost-slip-of-the-first-release.md) | An order of 0.1.0 whose slip alone is lost is saved again | open |
+| [1657](1657-one-lost-slip-of-the-first-release.md) | An order of 0.1.0 whose slip alone is lost is saved again | fixed in part |
 | [1658](1658-an-acceptance-of-unknown-fate-left-the-outbox.md) | An acceptance whose fate was unknown left the outbox | fixed |
 | [1764](1764-an-outbox-never-frees-a-full-disk.md) | An outbox that has filled its disk never frees it | open |
 | [1765](1765-refused-orders-keep-the-outbox-full.md) | Refused orders keep the outbox full | open |
@@ -600,7 +601,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1643](1643-a-lost-disk-gave-one-key-two-deals.md) | An agent that had lost its disk signed other terms under a used key | fixed |
 | [1647](1647-a-saved-acceptance-was-over-the-limit.md) | In an outage the repeat of a saved acceptance was over the limit | fixed |
 | [1648](1648-a-watch-does-not-know-what-its-office-lacks.md) | A watch does not know what its office lacks | fixed |
-| [1649](1649-another-copy-accepts-a-cancelled-offer.md) | Another copy of a profile accepts an offer whose deal was cancelled | open |
+| [1649](1649-another-copy-accepts-a-cancelled-offer.md) | Another copy of a profile accepts an offer whose deal was cancelled | fixed in part |
 | [1650](1650-a-gateway-could-tell-an-offers-fate.md) | A gateway could tell an offer's fate, and a false office could call any offer accepted | fixed |
 | [1651](1651-two-calls-were-both-told-they-were-first.md) | Two acceptances with no key were both told that they were the first | fixed |
 | [1652](1652-a-billed-acceptance-was-withdrawn.md) | An acceptance that had got its receipt was withdrawn with 204 | fixed |
@@ -635,20 +636,31 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1733](1733-a-running-agent-ignored-first-card.md) | A running agent ignored first_card | fixed |
 | [1734](1734-the-cure-for-a-wrong-card-was-incomplete.md) | The guide's cure for a wrong card left the member unable to buy | fixed |
 | [1735](1735-a-clock-that-was-set-right-stayed-wrong.md) | A slow clock that was set right left the agent running ahead | fixed |
-| [1760](1760-pages-for-watchers-that-have-left.md) | Watchers never return to an office that is slow to catch them up | open |
-| [1761](1761-proofs-of-large-trades-fill-the-disk.md) | The proofs of large trades fill an office's disk | open |
+| [1760](1760-pages-for-watchers-that-have-left.md) | Watchers never return to an office that is slow to catch them up | fixed |
+| [1761](1761-proofs-of-large-trades-fill-the-disk.md) | The proofs of large trades fill an office's disk | fixed |
 | [1762](1762-an-index-outlives-its-data-disk.md) | An index that outlives its data disk prevents the snapshot | open |
 | [1763](1763-a-full-index-volume-goes-unseen.md) | An index on its own volume fills with no warning | open |
 | [1766](1766-may-stop-lets-the-next-dealers-go.md) | `may-stop` says yes for the nodes that are about to take over | open |
 | [1767](1767-archives-hold-up-an-order-after-a-new-key.md) | Archives that are down hold up a new order of a member that has replaced its key | open |
-| [1769](1769-every-statement-reads-every-withdrawal.md) | Each member's statement reads every withdrawal on the ledger | open |
+| [1769](1769-every-statement-reads-every-withdrawal.md) | Each member's statement reads every withdrawal on the ledger | fixed |
 | [1770](1770-a-caller-that-half-closes.md) | The agent takes no order from a caller that half-closes | open |
 | [1772](1772-a-dealer-that-takes-no-trades-is-ready.md) | A dealer that takes no trades says that it is ready | open |
-| [1773](1773-a-websockets-request-in-pieces.md) | A request for a WebSocket is refused if TCP cuts it early | open |
-| [1774](1774-far-dates-slow-every-statement.md) | One member's far-dated trades slow every member's statement | open |
-| [1775](1775-a-recovery-slows-every-inbox.md) | A recovery stops statements while it lasts, and slows every inbox afterwards | open |
+| [1773](1773-a-websockets-request-in-pieces.md) | A request for a WebSocket is refused if TCP cuts it early | fixed |
+| [1774](1774-far-dates-slow-every-statement.md) | One member's far-dated trades slow every member's statement | fixed |
+| [1775](1775-a-recovery-slows-every-inbox.md) | A recovery stops statements while it lasts, and slows every inbox afterwards | fixed |
 | [1776](1776-a-pending-key-hides-a-former-key.md) | A key that awaits its decree hides a former key that is put back | open |
 | [1777](1777-every-watch-read-all-voids.md) | After a bulk void, every watch that caught up read all the voids | fixed |
+| [1820](1820-large-trades-took-the-agent-past-its-memory.md) | A backlog of large trades takes the agent past 64 MB | fixed |
+| [1821](1821-a-crowds-hellos-kept-an-office-from-admitting.md) | A crowd's hellos keep an office that is short of CPU from admitting anybody | fixed |
+| [1840](1840-a-dead-offices-copy-kept-the-next-out.md) | An office that died in a COPY kept the next one out | fixed |
+| [1841](1841-row-security-stopped-the-office.md) | Row security stopped the office at its first backlog | fixed |
+| [1842](1842-a-second-call-slowed-every-closing.md) | A second call slowed every statement of all members | fixed |
+| [1843](1843-one-member-could-slow-the-intake.md) | One member could make the office ask its database once for each trade | fixed |
+| [1880](1880-a-slow-network-cost-22-turns.md) | A network that turned slow cost 22 turns in a row | fixed |
+| [1920](1920-a-large-batch-needed-direct-links.md) | Beside f dead dealers, one dealer with few links stopped every large batch | fixed |
+| [1940](1940-a-listing-stayed-with-the-office-that-lacks-a-trade.md) | A listing stayed with the office that lacked a trade | fixed |
+| [1941](1941-an-old-request-failed-as-too-early.md) | A request that an earlier agent had queued failed as too early | fixed |
+| [1942](1942-an-offices-database-passed-for-a-whole-history.md) | An office's database passed for a whole history | fixed |
 
 ## Settlement and the office
 
@@ -726,7 +738,7 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1579](1579-a-stated-zone-or-unit-was-passed-over.md) | A stated zone or unit was passed over | fixed |
 | [1580](1580-a-sham-passed-if-one-quarter-dipped.md) | A sham deal passed if one quarter dipped | fixed |
 | [1581](1581-a-daily-share-of-0.4.0-went-stale-unseen.md) | A daily share of 0.4.0 went stale unseen | fixed |
-| [1582](1582-a-run-that-lowers-nothing-leaves-no-trace.md) | A run that lowers nothing leaves no trace | open |
+| [1582](1582-a-run-that-lowers-nothing-leaves-no-trace.md) | A run that lowers nothing leaves no trace | fixed |
 | [1583](1583-a-held-adjustment-outlives-a-corrected-run.md) | A held adjustment outlives a corrected run | fixed |
 | [1584](1584-a-column-changed-a-readings-meaning-unseen.md) | A column changed a reading's meaning unseen | fixed |
 | [1585](1585-a-price-hid-a-unit-or-a-flow.md) | A price hid a unit or a flow | fixed |

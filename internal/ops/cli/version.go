@@ -12,7 +12,7 @@ import (
 
 // Release is the number of the release that this source is, or leads up to. The changelog's first entry and the
 // TypeScript package have the same number, and tools/dist reads it here.
-const Release = "0.4.1"
+const Release = "0.4.2"
 
 // A VersionFlag prints the program's release and commit, and exits.
 type VersionFlag bool
