@@ -111,6 +111,58 @@ func TestAStatementTurnsToTheOfficeThatHasATradeWhichIsWrittenOff(t *testing.T) 
 	}
 }
 
+// lackingOffice lists no trade, and says in a statement that it lacks some.
+func (g *grid) lackingOffice(lacks, losses string) office.Contact {
+	return g.fakeOffice(fmt.Sprintf(`{"end":{"without":"none","still_without":"none","lacks":%q,"losses":[%s]}}`, lacks, losses))
+}
+
+func TestAListingTurnsToNoOfficeThatHidesWhatItLacks(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(3, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 2}, {First: 3, Last: 3}}})
+	first := g.lackingOffice("1-2", `{"last":2,"from_ms":1}`)
+	for _, c := range []struct {
+		lacks, losses string // of the second office
+		want          []office.Loss
+	}{
+		{"2", "", []office.Loss{{Last: 2, FromMs: 1}}}, // as one of 0.4.0 answers
+		{"3", "", []office.Loss{{Last: 2, FromMs: 1}}},
+		{"2", `{"last":2,"from_ms":2}`, []office.Loss{{Last: 2, FromMs: 2}}},
+		{"none", "", nil},
+	} {
+		second := g.lackingOffice(c.lacks, c.losses)
+		second.Priority = 1
+		var told []office.Loss
+		o := office.New(g.member(1), first, second)
+		o.OnLosses = func(losses []office.Loss) { told = losses }
+		if _, err := inbox(within(t, ample), o); err != nil || !slices.Equal(told, c.want) {
+			t.Errorf("beside an office that lacks %s and names %q, the listing lacks %v, and ends with %v", c.lacks, c.losses, told, err)
+		}
+	}
+}
+
+func TestAListingThatHasItsAnswerGivesAHungOfficeOneShortTry(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	g.Trade(1, 100)
+	g.Decree(&ledger.Decree{Act: ledger.WriteOff, Lost: ledger.Spans{{First: 1, Last: 1}}})
+	const hung = "hung:1"
+	o := office.New(g.member(1), g.lackingOffice("1", `{"last":1}`), office.Contact{Address: hung, Priority: 1})
+	var allowed []time.Duration
+	o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address != hung {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		deadline, _ := ctx.Deadline()
+		allowed = append(allowed, time.Until(deadline))
+		return nil, context.DeadlineExceeded
+	}
+	if _, err := inbox(within(t, ample), o); err != nil || len(allowed) != 1 || allowed[0] > pin.DialTimeout {
+		t.Errorf("the hung office is allowed %v, and the listing ends with %v", allowed, err)
+	}
+}
+
 func TestAnOfficesOwnDatabaseIsNotTakenForAWholeHistory(t *testing.T) {
 	t.Parallel()
 	g, ctx := newMarket(t), within(t, ample)

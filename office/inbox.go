@@ -196,11 +196,13 @@ func (c *Client) pages(ctx context.Context, q Query) iter.Seq2[listedPage, error
 			from := request.Query
 			page, err = c.nextPage(ctx, request)
 			if lacked := from.Lacks(page.losses); len(lacked) > 0 && !hasCompared {
-				var turned bool
-				hasCompared = true
-				if turned, err = c.turnFrom(ctx, lacked, request, from.After); turned || err != nil {
-					request.Query = from
-					continue
+				again := *request
+				again.Query, hasCompared = from, true
+				var better *listedPage
+				if better, err = c.betterPage(ctx, lacked, &again); err != nil {
+					break
+				} else if better != nil {
+					page, request = *better, &again
 				}
 			}
 			if c.OnGap != nil && from.After == q.After && len(page.gap.Returned) > 0 {

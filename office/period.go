@@ -37,7 +37,8 @@ func callPeriod[Item any](ctx context.Context, c *Client, path string, p Period,
 	}
 	offices := c.inOrder()
 	if needed := p.counted(writtenOff, request.Through, corrects); len(needed) > 0 && len(offices) > 1 {
-		offices = c.holderFirst(ctx, offices, *request, needed)
+		holder, _ := c.holderOf(ctx, offices, *request, needed)
+		offices = withFirst(offices, holder)
 	}
 	end, err := callAmong[periodEnd](ctx, c, offices, path, request, each)
 	if err != nil {
@@ -71,42 +72,57 @@ type periodEnd struct {
 	NoneStale bool `json:"none_stale"` // see sharesAt
 }
 
-// holderFirst moves to the front the first office that has the most of some written-off trades. An answer says only
+// holderOf returns the first office that has the most of some written-off trades, and all that it lacks. An answer says only
 // at its end what the office lacks, when its lines have been given out, so this asks each for a statement that has none.
-func (c *Client) holderFirst(ctx context.Context, offices []Contact, request officeapi.Request[Period], needed officeapi.Set) []Contact {
+// Every try is hasty, since the call can do without a better office.
+func (c *Client) holderOf(ctx context.Context, offices []Contact, request officeapi.Request[Period], needed officeapi.Set) (holder Contact, lacks officeapi.Set) {
 	request.Query = Period{From: time.Unix(0, 0).UTC(), To: time.Unix(1, 0).UTC(), Member: request.Query.Member}
 	holder, most := offices[0], uint64(0)
-	_ = c.inTurn(ctx, offices, func(t try) (another bool, _ error) { // the call itself will say what fails
-		summary, err := callAt[Summary](ctx, c, t, officeapi.StatementPath, &request, func(*Line) error { return nil })
-		if err != nil {
-			return anotherMayServe(err), err
+	for _, office := range offices {
+		summary, err := callAt[Summary](ctx, c, try{office, true}, officeapi.StatementPath, &request, func(*Line) error { return nil })
+		if err == nil && summary.check() == nil { // the call itself will say what fails
+			if held := needed.Minus(summary.Lacks.set()).Len(); held > most {
+				holder, lacks, most = office, summary.Lacks.set(), held
+			}
 		}
-		if held := needed.Minus(summary.Lacks.set()).Len(); held > most {
-			holder, most = t.office, held
+		if most == needed.Len() || ctx.Err() != nil {
+			break
 		}
-		return most < needed.Len(), client.ErrWrittenOff // with an error, inTurn remembers no office
-	})
-	return withFirst(offices, holder)
+	}
+	return holder, lacks
 }
 
-// turnFrom reports whether another office has more of the written-off trades up to some losses than the one whose
-// page has named them. The client's calls then begin at that office.
-func (c *Client) turnFrom(ctx context.Context, losses []Loss, listing *officeapi.Request[Query], after uint64) (turned bool, _ error) {
+// betterPage repeats a page that has named some losses at the office that has the most of the written-off trades up to those.
+// The client's calls then begin at that office. It returns nil if the first page is to stand.
+func (c *Client) betterPage(ctx context.Context, losses []Loss, listing *officeapi.Request[Query]) (*listedPage, error) {
 	offices := c.inOrder()
-	if len(losses) == 0 || len(offices) == 1 {
-		return false, nil
+	if len(offices) == 1 {
+		return nil, nil
 	}
 	name, err := c.member.Name(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	writtenOff, err := c.member.WrittenOff(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	needed := officeapi.Set(writtenOff).UpTo(losses[len(losses)-1].Last).Minus(officeapi.Through(after))
-	request := officeapi.Request[Period]{Ledger: listing.Ledger, Through: listing.Through, WaitMs: listing.WaitMs, Query: Period{Member: name}}
-	holder := c.holderFirst(ctx, offices, request, needed)[0]
+	ahead := officeapi.Set(writtenOff).UpTo(listing.Through).Minus(officeapi.Through(listing.Query.After))
+	needed := ahead.UpTo(losses[len(losses)-1].Last)
+	if len(needed) == 0 {
+		return nil, nil
+	}
+	// An office that is behind need not catch up in order to say that it has nothing more.
+	probe := officeapi.Request[Period]{Ledger: listing.Ledger, Through: ahead[len(ahead)-1].Last, WaitMs: listing.WaitMs, Query: Period{Member: name}}
+	holder, lacks := c.holderOf(ctx, offices, probe, needed)
+	if holder == offices[0] {
+		return nil, nil
+	}
+	page, err := c.at(holder).nextPage(ctx, listing)
+	hidesLosses := len(page.losses) == 0 && ahead.Minus(lacks).Len() < ahead.Len() // an office of 0.4.0 names none
+	if err != nil || hidesLosses {
+		return nil, nil
+	}
 	c.answered.Store(&holder)
-	return holder != offices[0], nil
+	return &page, nil
 }
