@@ -11,6 +11,7 @@ import (
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/rosters/offices"
 	"tidewater.example/sealed/internal/service/agent/notes"
 	"tidewater.example/sealed/internal/storage/config"
 	"tidewater.example/sealed/office"
@@ -158,10 +159,27 @@ func (c *dealAccept) Run(ctx context.Context) error {
 // learnOfCancellation has the profile note one that another copy of it has made, which the command follows no inbox to hear of.
 // If no office answers, the acceptance goes on, since deals must not depend on one.
 func (c *dealAccept) learnOfCancellation(ctx context.Context, member *client.Member, offer *deal.Offer) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout/30) // a second by default
-	defer cancel()
-	if o, err := office.Open(member, c.Profile); err == nil && offer.Kind == deal.KindDeal {
-		_, _ = o.Fates(ctx, office.Offered{Deal: offer.Deal, Deadline: offer.Expires, Ledger: offer.Ledger})
+	contacts, err := offices.Read(c.Profile)
+	if err != nil || offer.Kind != deal.KindDeal {
+		return
+	}
+	card, _ := member.Ledger().Roster().ByKey(member.Address().Sign)
+	askInTurn(ctx, offices.Rank(contacts, card.Name), c.Timeout, func(ctx context.Context, contact offices.Contact) error {
+		_, err := office.New(member, office.Contact(contact)).Fates(ctx, office.Offered{Deal: offer.Deal, Deadline: offer.Expires, Ledger: offer.Ledger})
+		return err
+	})
+}
+
+// askInTurn asks offices until one answers. Each has its own part of a command's timeout, so that one which hangs
+// does not use up the time of the next, and all together leave the command most of it.
+func askInTurn(ctx context.Context, contacts []offices.Contact, timeout time.Duration, ask func(context.Context, offices.Contact) error) {
+	for _, contact := range contacts {
+		ctx, cancel := context.WithTimeout(ctx, timeout/time.Duration(max(30, 3*len(contacts)))) // a second by default
+		err := ask(ctx, contact)
+		cancel()
+		if err == nil {
+			return
+		}
 	}
 }
 
