@@ -122,6 +122,50 @@ func TestWhatAnEarlierBuildQueuedUnderATimeToComeWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestTheWithdrawalOfAnOrderUnderATimeToComeWaitsForIt(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t)
+	profile, key := g.install(1), "at:2900-01-01T00:00:00Z/x"
+	g.queueAsEarlierBuild(profile, key, nil)
+	call := g.serveAgent(profile)
+	var entry agent.OutboxEntry
+	call("POST /v1/trades?to=bob", key, body, &entry)
+	if status, repeat := call("DELETE /v1/outbox/"+entry.Ticket, "", nil, nil), call("POST /v1/trades?to=bob", key, body, nil); status != 409 || repeat != 409 {
+		t.Errorf("the withdrawal gets %d, and a repeat of the order %d", status, repeat)
+	}
+	var listed agent.Outbox
+	call("GET /v1/outbox", "", nil, &listed)
+	if e := listed.Entries; len(e) != 1 || e[0].Kind != "withdrawal" || e[0].State != "queued" {
+		t.Errorf("the outbox has %+v", e)
+	}
+}
+
+func TestNoOldReferenceIsRefusedForItsTextBeforeTheMembersUpgrade(t *testing.T) {
+	t.Parallel()
+	g, ctx := newEarlierGrid(t), within(t, ample)
+	references := []string{"at:2900-01-01T00:00:00Z/x", "at:noon"}
+	for _, reference := range references {
+		g.saveAsEarlierBuild(reference, body)
+	}
+	g.rise()
+	for i, reference := range references {
+		profile := g.install(1)
+		m, o := g.start(profile)
+		_, _, placed := m.Place(ctx, client.Order{Reference: reference, To: "bob", Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
+		_, _, submitted := o.SubmitRequest(ctx, request(reference))
+		_, withdrawn := o.Withdraw(ctx, reference)
+		for call, err := range map[string]error{"Place": placed, "SubmitRequest": submitted, "Withdraw": withdrawn} {
+			if client.CodeOf(err) != client.ErrNeedsUpgrade {
+				t.Errorf("%s of %q gives %v", call, reference, err)
+			}
+		}
+		var receipt agent.Receipt
+		if status := g.serveAgent(profile)("POST /v1/trades?to=bob&wait=300", reference, body, &receipt); status != 200 || receipt.Position != uint64(i+1) {
+			t.Errorf("an agent gives %q %d, and position %d", reference, status, receipt.Position)
+		}
+	}
+}
+
 func TestAnAgentWithdrawsNothingThatAnEarlierBuildSaved(t *testing.T) {
 	t.Parallel()
 	g := newEarlierGrid(t)

@@ -161,7 +161,7 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 		a.receipt, a.repeated, a.err = e.place(ctx, m, order)
 		a.repeated = a.repeated || a.receipt != nil && assignedElsewhere // that call is told that it was the first
 	}
-	if e.Imported && !e.Withdrawal && errors.Is(a.err, code.TooEarly) {
+	if e.Imported && errors.Is(a.err, code.TooEarly) {
 		a.err = code.Unavailable.Errorf("the order waits for the time that its key names (%v)", a.err)
 	}
 	if a.receipt == nil {

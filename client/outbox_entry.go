@@ -93,7 +93,7 @@ func (o *Outbox) decode(r queue.Record) *entry {
 			"a record in %s fails its checksum, and its key cannot be read; repeat each order that has no receipt, under its own key", o.where)}}
 	}
 	e.key, e.record = r.Key, r
-	e.early = e.Imported && !e.Withdrawal && errors.Is(o.checkKey(e.key), code.TooEarly)
+	e.early = e.Imported && errors.Is(o.checkKey(e.key), code.TooEarly)
 	return e
 }
 

@@ -40,7 +40,7 @@ type Queued struct {
 	QueuedAt   time.Time
 	Withdrawal bool     // the order has been replaced by the withdrawal of its key
 	Failure    *Failure // nil while it waits for the ledger
-	Early      bool     // an earlier build took it under a key that reads as a time to come, so it cannot be sent until then
+	Early      bool     // an earlier build took it under a key that reads as a time to come, so neither it nor its withdrawal can be sent until then
 }
 
 // A Failure is why an entry is not sent any more.
@@ -68,14 +68,16 @@ func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 	if err != nil {
 		imported, found, _ := o.Find(ctx, importedKey(r.Reference)) // any failure leaves the refusal
 		if !found || imported.Failure != nil {
-			return Queued{}, err
+			return Queued{}, cmp.Or(o.member.requireOldList(ctx), err)
 		}
 		key = imported.Key
 		r.Reference = key
 	}
-	if err := o.checkKey(key); err != nil {
+	if o.checkKey(key) != nil {
 		if held, _, _ := o.Find(ctx, key); !held.Early || held.Failure != nil { // any failure leaves the refusal
-			return Queued{}, err
+			if err := o.admitKey(ctx, key); err != nil {
+				return Queued{}, err
+			}
 		}
 	}
 	switch {

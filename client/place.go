@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/crypto/share"
-	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/protocol/fate"
 	"tidewater.example/sealed/internal/protocol/ledger"
 	"tidewater.example/sealed/internal/protocol/sale"
@@ -169,6 +168,11 @@ func (p *placement) pending(err error) error {
 func (p *placement) place(ctx context.Context) (*Receipt, error) {
 	m := p.member
 	old, isOld, err := p.readKey()
+	if errors.Is(err, code.Malformed) && !p.listed {
+		if err = m.requireOldList(ctx); err == nil {
+			old, isOld, err = p.readKey() // the list may have come meanwhile
+		}
+	}
 	if err != nil {
 		return nil, refusal{err}
 	}
@@ -261,13 +265,17 @@ func (p *placement) awaitsABlock(h *ledger.Header) bool {
 func (p *placement) try(ctx context.Context, b basis, saved *Receipt) (*Receipt, error) {
 	m := p.member
 	own, err := mayOrder(b, m.Address(), p.key)
-	if err != nil && (!p.proved || errors.Is(err, code.TooEarly) && p.awaitsABlock(b.header)) {
+	early := errors.Is(err, code.TooEarly)
+	if err != nil && (!p.proved || early && p.awaitsABlock(b.header)) {
 		return nil, errNeedsProof
-	} else if err != nil {
-		return nil, refusal{err}
 	}
-	if err := p.requireList(ctx, b, own); err != nil {
-		return nil, err
+	if err == nil || early { // an earlier build took a key of any time
+		if err := p.requireList(ctx, b, own); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, refusal{err}
 	}
 	if receipt, err := p.askRetired(ctx, b, own); receipt != nil || err != nil {
 		return receipt, err
@@ -297,8 +305,7 @@ func (p *placement) requireList(ctx context.Context, b basis, own Card) error {
 	if _, _, listed, _ := p.member.oldTrade(p.key.text); listed {
 		return errListArrived
 	}
-	return refusal{code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
-		"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)}
+	return refusal{errNeedsList(own)}
 }
 
 // askRetired returns the answer of the first retired card's slot that gives one. It stops at a card that it cannot ask,

@@ -13,7 +13,7 @@ import (
 // docs/spec/order-keys.md gives the rule, and says why it leaves a key at most one trade that binds.
 
 // mayOrder returns the member's card, or why no order of this key may be saved under the basis.
-// A later basis may allow it, so the caller proves the tip before it believes a refusal.
+// A later basis may allow it, so the caller proves the tip before it believes a refusal. ErrTooEarly comes with the card.
 func mayOrder(b basis, own Address, key orderKey) (Card, error) {
 	if err := b.checkVersion(); err != nil {
 		return Card{}, err
@@ -25,7 +25,7 @@ func mayOrder(b basis, own Address, key orderKey) (Card, error) {
 	case !inForce:
 		return Card{}, errOwnCardUnlisted
 	case !key.ripeAt(blockTime(b.header)):
-		return Card{}, key.errTooEarly("the ledger's time", blockTime(b.header))
+		return card, key.errTooEarly("the ledger's time", blockTime(b.header))
 	}
 	return card, nil
 }

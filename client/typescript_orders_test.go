@@ -291,7 +291,9 @@ func TestTypeScriptAcrossTheSwitchToVersion4(t *testing.T) {
 	ts.answers(g, inTime, 1, "")
 	ts.answers(g, late, 0, code.ExpiredDraft)
 	ts.reads(g.install(settlement), saved[0].ID(), "vault", saved[0].Body)
-	ts.answers(g, placing(profile, client.NewKey()), 0, code.NeedsUpgrade)
+	for _, key := range []string{client.NewKey(), "at:noon", "at:2900-01-01T00:00:00Z/x"} {
+		ts.answers(g, placing(profile, key), 0, code.NeedsUpgrade)
+	}
 	ts.answers(g, placing(g.install(31), "order"), 3, "")
 
 	// An earlier build took each reference as it was written.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"tidewater.example/sealed/internal/base/code"
+	"tidewater.example/sealed/internal/protocol/committee"
 	"tidewater.example/sealed/internal/storage/oldrefs"
 )
 
@@ -101,6 +103,28 @@ func (m *Member) oldTrade(key string) (e oldrefs.Entry, found, haveList bool, er
 	}
 	e, found = list.Find(append([]string{key}, Spellings(key)...))
 	return e, found, true, nil
+}
+
+// requireOldList fails for a member that earlier builds may have saved orders for, unless it has the list of those. It comes
+// before any refusal of a key's text, which sends the caller to a new key. It makes no call on a ledger that was founded at version 4.
+func (m *Member) requireOldList(ctx context.Context) error {
+	if m.ledger.founding >= committee.KeyedVersion {
+		return nil
+	}
+	if _, _, haveList, err := m.oldTrade(""); haveList || err != nil {
+		return err
+	}
+	needed, err := m.NeedsUpgrade(ctx)
+	if needed {
+		own, _ := m.ledger.Roster().ByKey(m.Address().Sign)
+		return errNeedsList(own)
+	}
+	return unconfirmedAsOutage(err)
+}
+
+func errNeedsList(own Card) error {
+	return code.NeedsUpgrade.Errorf("%s was admitted before version %d of the protocol, so an earlier build may have saved this order; "+
+		"run `sealed member upgrade` once for this profile, and repeat the order", own.Name, committee.KeyedVersion)
 }
 
 // ownKeys begins the keys that the SDK and the agent derive from an offer or a deal. Such a key never stood for two orders, and a second trade under it adds nothing.

@@ -128,12 +128,24 @@ export class Orders {
       );
     }
 
-    const order = { ...given, key: parseOrderKey(given.key) };
+    try {
+      return await this.#placeInSlot({ ...given, key: parseOrderKey(given.key) }, list !== undefined, rest);
+    } catch (err) {
+      // The refusal of a key sends the caller to a new one, so it needs the list too.
+      const ofKey = err instanceof SealedError && ["malformed", "too_early"].includes(err.code);
+      if (ofKey && !list && this.settings.foundingVersion < KEYED_VERSION) {
+        await this.#ensureNewName(await this.#footing(parseOrderKey("undated"), rest), rest);
+      }
+      throw err;
+    }
+  }
+
+  async #placeInSlot(order: Intent, listed: boolean, rest: Deadline): Promise<Placed> {
     this.ensureNotOfPredecessor(order.key);
     const saved = await this.headers.firstOrReceipt(this.idOf(order.key), rest);
     for (const sent: Draft[] = []; ;) {
       const footing = await this.#footing(order.key, rest);
-      if (!list) await this.#ensureNewName(footing, rest);
+      if (!listed) await this.#ensureNewName(footing, rest);
       const answer = (await this.#askRetiredCards(order, footing, rest)) ?? (await this.#fill(order, footing, sent, saved, rest));
       if (answer) return answer;
     }

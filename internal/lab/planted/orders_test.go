@@ -90,8 +90,7 @@ var orderBugs = []orderBug{
 		{placeFile, "return nil, refusal{errLostKey(card, p.key)}", lookUpPresentSlot + "return nil, refusal{errLostKey(card, p.key)}"},
 	}},
 	{"the slot is looked up before too_early", []edit{
-		{placeFile, "	} else if err != nil {\n		return nil, refusal{err}\n	}\n	if err := p.requireList",
-			"	} else if err != nil {\n if errors.Is(err, code.TooEarly) {\n" + lookUpPresentSlot + "}\n		return nil, refusal{err}\n	}\n	if err := p.requireList"},
+		{placeFile, "	if err == nil || early {", "	if early {\n" + lookUpPresentSlot + "}\n	if err == nil || early {"},
 	}},
 	{"a later time is taken for a retirement", []edit{
 		{cardsFile, "retiredAt = start.Time()", "retiredAt = slices.MaxFunc([]time.Time{start.Time(), blockTime(b.header)}, time.Time.Compare)"},

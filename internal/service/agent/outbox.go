@@ -104,6 +104,10 @@ func (a *Agent) withdraw(ctx context.Context, in *withdrawInput) (*struct{}, err
 		if err != nil {
 			return nil, err
 		}
+		if entry.Early {
+			return nil, errInDoubt.Errorf("the order's key reads as a time to come, so the ledger cannot end it until %v before that time; "+
+				"the agent sends the order no more and withdraws it then, so repeat this request later for the outcome", client.KeyLead)
+		}
 		r := a.await(ctx, a.queue.track(entry), until)
 		if r == nil {
 			return nil, errInDoubt.Errorf("a gateway may have this trade, and the ledger has not answered yet; " +

@@ -103,10 +103,10 @@ func (a *Agent) place(ctx context.Context, r client.Request, until time.Time) (*
 		} else if err != nil && !behindWithdrawal {
 			return a.lookUpOr(ctx, r, leastLookup, err)
 		}
-		if entry.Early {
-			return a.stillQueued(entry)
+		var result *result
+		if !entry.Early {
+			result = a.await(ctx, a.queue.track(entry), until)
 		}
-		result := a.await(ctx, a.queue.track(entry), until)
 		switch {
 		case result == nil && behindWithdrawal:
 			return nil, errInDoubt.Errorf("this order is being withdrawn, and the ledger has not answered yet; repeat the request later for the outcome")
@@ -136,10 +136,14 @@ func (a *Agent) savedBefore(receipt *client.Receipt, began time.Time, mayBeOwn b
 	return lead > slack || lead >= -slack && !mayBeOwn
 }
 
-func (a *Agent) add(ctx context.Context, r client.Request) (client.Queued, error) {
+func (a *Agent) add(ctx context.Context, r client.Request) (entry client.Queued, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return a.outbox.Add(ctx, r)
+	err = a.upgrader.around(ctx, func() (err error) {
+		entry, err = a.outbox.Add(ctx, r)
+		return err
+	})
+	return entry, err
 }
 
 // discard removes a failure that its caller is about to hear of.
