@@ -11,6 +11,7 @@ import (
 )
 
 // A StaleShare is a deal that was adjusted to its share of some readings, before its seller made or ended another deal for that time.
+// A trade that was written off when the readings were applied, and has returned, counts as later than they are.
 // A deal that came after some readings for its time were applied, and has had no such adjustment, is one too.
 // Its amount may be wrong until `sealed deal adjust` is given those readings again.
 type StaleShare struct {
@@ -22,6 +23,9 @@ type StaleShare struct {
 	// Begun says that the deal is listed for another cause: it has half of a later adjustment, whose other half may still be
 	// on its way. Its amount is in force until then, and only a still later adjustment rules that one out.
 	Begun bool `json:"begun,omitempty"`
+
+	// Step is how many seconds each reading lasts, in a span of Coverage that no adjustment shows. Otherwise it is zero.
+	Step int64 `json:"step_s,omitempty"`
 }
 
 // StaleShares returns those of a period's deals at its closing, by position, and fails as Statement does. The period must name no member.

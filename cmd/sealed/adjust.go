@@ -40,6 +40,9 @@ type dealAdjust struct {
 // maxOwnReason leaves room for the sentence that gives the amounts.
 const maxOwnReason = 900
 
+// maxReasonWithout also leaves room for the one that names written-off trades.
+const maxReasonWithout = 800
+
 func (c *dealAdjust) format() (f meters.Format, err error) {
 	f = meters.Format{Interval: c.Interval, Decimal: meters.DecimalMark(c.Decimal), Dates: meters.DateOrder(c.Dates), EndDay: meters.EndDay(c.EndDay), Confirmed: c.Confirm}
 	if c.Zone != "" {
@@ -58,11 +61,15 @@ func (c *dealAdjust) Validate() error {
 		return fmt.Errorf("--reason: is over %d bytes", maxOwnReason)
 	}
 	_, without, err := closingOf(nil, c.Without)
+	var spans []client.Span
 	if err == nil {
-		_, err = without.Spans()
+		spans, err = without.Spans()
 	}
 	if err != nil {
 		return fmt.Errorf("--without: %w", err)
+	}
+	if len(spans) > 0 && len(c.Reason) > maxReasonWithout {
+		return fmt.Errorf("--reason: is over %d bytes, which is all that fits beside --without", maxReasonWithout)
 	}
 	c.without = without
 	return nil

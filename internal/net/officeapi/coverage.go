@@ -30,13 +30,14 @@ type Run struct {
 
 // A Coverage says that some readings have been held against the deals up to a position.
 type Coverage struct {
-	AsOf uint64
-	Runs []Run
+	AsOf    uint64
+	Without Omission
+	Runs    []Run
 }
 
 // Encode returns the body of its trade.
 func (c Coverage) Encode() []byte {
-	body := fmt.Appendf(nil, "%s%d", coverageLabel, c.AsOf)
+	body := fmt.Appendf(nil, "%s%d%s", coverageLabel, c.AsOf, c.Without.Suffix())
 	for _, r := range c.Runs {
 		body = fmt.Appendf(body, "\n%s %d %d %d", r.Seller, r.Read.Start, r.Read.End, r.Step)
 	}
@@ -49,7 +50,9 @@ func ParseCoverage(body []byte) (c Coverage, ok bool) {
 		return Coverage{}, false
 	}
 	lines := strings.Split(string(body[len(coverageLabel):]), "\n")
-	c.AsOf, _ = strconv.ParseUint(lines[0], 10, 63) // the last check finds what is no number
+	asOf, _, _ := strings.Cut(lines[0], " ")
+	c.AsOf, _ = strconv.ParseUint(asOf, 10, 63) // the last check finds what is no number
+	c.Without = omissionAfter(lines[0], " ")
 	for _, line := range lines[1:] {
 		var r Run
 		_, err := fmt.Sscan(line, &r.Seller, &r.Read.Start, &r.Read.End, &r.Step)

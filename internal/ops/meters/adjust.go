@@ -72,7 +72,8 @@ func (a *Adjuster) Run(ctx context.Context, readings Readings) (report Report, _
 			return report, client.ErrUnavailable.Errorf("the office still has %d deals at other amounts than the readings give; "+
 				"see that no other run is adjusting them, and run this again", len(due))
 		}
-		outcomes, err := bulk.Each(ctx, a.Member, due, a.Timeout, a.adjust)
+		omitted := omissionOf(listed)
+		outcomes, err := bulk.Each(ctx, a.Member, due, a.Timeout, func(ctx context.Context, f Finding) error { return a.adjust(ctx, f, omitted) })
 		for i, outcome := range outcomes {
 			if outcome == nil {
 				report.Changed = append(report.Changed, due[i])
@@ -147,6 +148,12 @@ func (a *Adjuster) find(ctx context.Context, readings Readings) ([]Finding, offi
 	return findings, p, err
 }
 
+// omissionOf takes a closing that an office has listed.
+func omissionOf(p office.Period) officeapi.Omission {
+	spans, _ := p.Without.Spans() // the client has checked them
+	return officeapi.OmissionOf(spans)
+}
+
 // markStale also marks a share whose reason names too short a span, as those of release 0.4.0 do, since the office would miss its rivals.
 // Both lists are by position.
 func markStale(findings []Finding, stale, recorded []office.StaleShare) {
@@ -192,7 +199,7 @@ func (a *Adjuster) markAnnounced(ctx context.Context, findings []Finding) (outco
 }
 
 // adjust reads the deal's terms from the ledger, since the adjustment must carry them. That also checks the office's word.
-func (a *Adjuster) adjust(ctx context.Context, f Finding) error {
+func (a *Adjuster) adjust(ctx context.Context, f Finding, omitted officeapi.Omission) error {
 	_, v, err := deal.Read(ctx, a.Member, f.Trade)
 	if errors.Is(err, client.ErrWrittenOff) {
 		return client.ErrWrittenOff.Errorf("a deal that delivered %d Wh is written off, so settle the difference by other means", f.DeliveredWh())
@@ -202,7 +209,7 @@ func (a *Adjuster) adjust(ctx context.Context, f Finding) error {
 	if !f.matches(v) {
 		return office.ErrBadInbox.Errorf("the office lists a deal with other terms than the ledger has")
 	}
-	reason := officeapi.MeteredReason(f.delivery(), f.read, f.DeliveredWh(), f.SignedWh) + " " + a.Reason
+	reason := officeapi.MeteredReason(f.delivery(), f.read, f.DeliveredWh(), f.SignedWh) + omitted.Suffix() + " " + a.Reason
 	_, err = deal.Adjust(ctx, a.Member, v.Terms, f.Revision, uint64(f.DeliveredWh()), strings.TrimSpace(reason))
 	return err
 }

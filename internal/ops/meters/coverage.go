@@ -24,7 +24,7 @@ func (a *Adjuster) cover(ctx context.Context, readings Readings, p office.Period
 	if err == nil {
 		parts := slices.Collect(slices.Chunk(uncovered(readings, known), officeapi.MaxRuns))
 		outcomes, _ := bulk.Each(ctx, a.Member, parts, a.Timeout, func(ctx context.Context, runs []officeapi.Run) error {
-			body := officeapi.Coverage{AsOf: p.AsOf, Runs: runs}.Encode()
+			body := officeapi.Coverage{AsOf: p.AsOf, Without: omissionOf(p), Runs: runs}.Encode()
 			// A second copy changes nothing, so a new key will do.
 			_, _, err := a.Member.Place(ctx, client.Order{Reference: a.Member.NewKey(), To: deal.Office, Body: func(_, _ client.Address) ([]byte, error) { return body, nil }})
 			return err
@@ -37,7 +37,8 @@ func (a *Adjuster) cover(ctx context.Context, readings Readings, p office.Period
 	return nil
 }
 
-// uncovered returns the runs of readings that lie within none of their seller's known spans.
+// uncovered returns the runs of readings that lie within none of their seller's known spans. A reading must also lie within one that is known,
+// since a period that ends in between two known readings is not held against deals for the second.
 func uncovered(readings Readings, known []office.StaleShare) (runs []officeapi.Run) {
 	ofSeller := make(map[string][]office.StaleShare)
 	for _, k := range known {
@@ -45,7 +46,10 @@ func uncovered(readings Readings, known []office.StaleShare) (runs []officeapi.R
 	}
 	for _, seller := range readings.Members() {
 		for _, r := range runsOf(seller, readings[seller]) {
-			holds := func(k office.StaleShare) bool { return k.From.Unix() <= r.Read.Start && k.To.Unix() >= r.Read.End }
+			holds := func(k office.StaleShare) bool {
+				isFiner := k.Step == 0 || k.Step%r.Step == 0 && (r.Read.Start-k.From.Unix())%r.Step == 0
+				return isFiner && k.From.Unix() <= r.Read.Start && k.To.Unix() >= r.Read.End
+			}
 			if !slices.ContainsFunc(ofSeller[seller], holds) {
 				runs = append(runs, r)
 			}

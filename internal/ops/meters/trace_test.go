@@ -39,9 +39,12 @@ func TestARunThatLowersNothingLeavesATrace(t *testing.T) {
 		known office.StaleShare
 		want  []officeapi.Run
 	}{
-		"another seller's": {office.StaleShare{Seller: "oak", From: minute(0), To: minute(135)}, []officeapi.Run{run(0, 60, 30), run(60, 75, 15), run(120, 135, 15)}},
-		"a part of a run":  {office.StaleShare{Seller: "elm", From: minute(30), To: minute(135)}, []officeapi.Run{run(0, 60, 30)}},
-		"all":              {office.StaleShare{Seller: "elm", From: minute(0), To: minute(135)}, nil},
+		"another seller's":     {office.StaleShare{Seller: "oak", From: minute(0), To: minute(135)}, []officeapi.Run{run(0, 60, 30), run(60, 75, 15), run(120, 135, 15)}},
+		"a part of a run":      {office.StaleShare{Seller: "elm", From: minute(30), To: minute(135)}, []officeapi.Run{run(0, 60, 30)}},
+		"shorter readings":     {office.StaleShare{Seller: "elm", From: minute(0), To: minute(135), Step: 900}, []officeapi.Run{run(0, 60, 30)}},
+		"readings out of step": {office.StaleShare{Seller: "elm", From: minute(-15), To: minute(135), Step: 1800}, []officeapi.Run{run(0, 60, 30)}},
+		"longer readings":      {office.StaleShare{Seller: "elm", From: minute(0), To: minute(180), Step: 3600}, nil},
+		"all":                  {office.StaleShare{Seller: "elm", From: minute(0), To: minute(135)}, nil},
 	} {
 		if got := uncovered(readings, []office.StaleShare{c.known}); !slices.Equal(got, c.want) {
 			t.Errorf("if the office knows %s, the run saves %v", name, got)

@@ -46,6 +46,7 @@ type dialect struct {
 	types         *strings.Replacer
 	insert        string                                                               // the verb
 	hasSchema     string                                                               // a query
+	hasIndex      string                                                               // a query, whose parameter is the name
 	parameter     func(n int) string                                                   // for statements that have many; SQLite looks up numbered ones in quadratic time
 	oneOf         func(column string, values []int64) (condition string, argument any) // whose parameter is the first
 	amongDeals    func(ids [][]byte) (condition string, argument any)
@@ -60,6 +61,7 @@ var (
 		types: strings.NewReplacer("{int}", "bigint", "{bytes}", "bytea", "{text}", `text COLLATE "C"`, "{often updated}", "WITH (fillfactor = 50)", "{fence}", "ALTER TABLE trades ALTER checksum DROP DEFAULT;",
 			"{uncompressed totals}", "ALTER TABLE totals ALTER accounts SET STORAGE EXTERNAL;", "{clustered}", "", "{each offset}", "json_array_elements_text(CAST(p.offsets AS json))"),
 		hasSchema:     `SELECT to_regclass('office') IS NOT NULL`,
+		hasIndex:      `SELECT to_regclass($1) IS NOT NULL`,
 		parameter:     func(n int) string { return fmt.Sprint("$", n) },
 		oneOf:         func(column string, values []int64) (string, any) { return column + ` = ANY($1)`, values },
 		amongDeals:    func(ids [][]byte) (string, any) { return `deal = ANY($1)`, ids },
@@ -74,6 +76,7 @@ var (
 		types: strings.NewReplacer("{int}", "INTEGER", "{bytes}", "BLOB", "{text}", "TEXT", "{often updated}", "WITHOUT ROWID", "{fence}", "",
 			"{uncompressed totals}", "", "{clustered}", "WITHOUT ROWID", "{each offset}", "json_each(p.offsets)"),
 		hasSchema:     `SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'office'`,
+		hasIndex:      `SELECT count(*) > 0 FROM sqlite_schema WHERE name = $1`,
 		parameter:     func(int) string { return "?" },
 		beforeWriting: (*view).stamp,
 		oneOf: func(column string, values []int64) (string, any) {
@@ -240,6 +243,9 @@ func (b *Books) resume(ctx context.Context) error {
 			if err := v.migrateFrom3(); err != nil {
 				return err
 			}
+		}
+		if err := v.doubtCoverages(); err != nil {
+			return err
 		}
 		open, err := v.doubts()
 		if err != nil {

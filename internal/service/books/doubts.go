@@ -18,7 +18,7 @@ import (
 )
 
 // Doubts are positions by the kind that their rows had. A trade of the kind other may be an adjustment, a void may have ended
-// its deal alone, and one that is called written off may not be. No set is empty, and the map is never changed.
+// its deal alone, and one that is called written off may not be. See also kindCoverage. No set is empty, and the map is never changed.
 type doubts map[energy.Kind]officeapi.Set
 
 // mayChange returns a trade whose doubt can change what is owed in a closing.
@@ -26,6 +26,8 @@ func (d doubts) mayChange(c closing) (position uint64, found bool) {
 	for kind, doubted := range d {
 		doubted = doubted.UpTo(c.asOf)
 		switch {
+		case kind == kindCoverage:
+			doubted = nil
 		case kind != deal.KindVoid:
 		case len(c.without) == 0: // an earlier trade has ended the deal anyway
 			doubted = nil

@@ -239,6 +239,18 @@ func (b *Books) Relabel3() error {
 	})
 }
 
+// ForgetCoverages leaves the books as 0.4.1 would have written them.
+func (b *Books) ForgetCoverages() error {
+	return b.write(context.Background(), func(e *edit) error {
+		var c change
+		var old []row
+		if _, err := e.rows(&c, `kind = 'other'`, nil, func() { old = append(old, new(c)) }); err != nil {
+			return err
+		}
+		return errors.Join(e.remove(old...), e.exec(`DROP INDEX trades_to_itself`))
+	})
+}
+
 // AsOffice has the books answer as those of a running office do.
 func (b *Books) AsOffice() *Books {
 	b.doubts.hasLedger = true

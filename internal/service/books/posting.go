@@ -14,7 +14,7 @@ import (
 type posting struct {
 	trade  trade
 	sale   sale    // that it makes, or takes back
-	change *change // unless it accepts a deal, or is about none and holds no coverage
+	change *change // unless it accepts a deal, or is about none and can hold no coverage
 
 	repeats bool // it accepts a deal again; that is known once it is committed
 }

@@ -172,7 +172,7 @@ func (b *Books) correct(ctx context.Context, source Source, t *client.Trade) err
 	switch kind := energy.Kind(stored[0].kind); {
 	case kind == deal.KindVoid:
 		return b.correctVoid(ctx, t, &verdict, roster)
-	case kind == verdict.Kind:
+	case kind == verdict.Kind && coverageOf(t, &verdict) == nil:
 		return nil
 	case !t.WrittenOff:
 		return b.repost(ctx, []*client.Trade{t}, []deal.Verdict{verdict}, roster)

@@ -164,14 +164,19 @@ func (b *Books) repost(ctx context.Context, trades []*client.Trade, verdicts []d
 		if err != nil {
 			return err
 		}
+		changes, err := rowsAt(e.view, change{}, positions)
+		if err != nil {
+			return err
+		}
 		var old []row
 		var batch []*posting
 		for i, t := range trades {
 			if !bytes.Equal(stored[i].id, t.ID[:]) {
 				return e.damaged("trade %d is not the ledger's", t.Position)
 			}
-			if stored[i].kind != string(verdicts[i].Kind) { // or RetryLost and Reread have both read it
-				old, batch = append(old, &stored[i]), append(batch, newPosting(t, &verdicts[i]))
+			p := newPosting(t, &verdicts[i])
+			if stored[i].kind != p.trade.kind || p.change != nil && changes[positions[i]].position == 0 { // or RetryLost and Reread have both read it
+				old, batch = append(old, &stored[i]), append(batch, p)
 			}
 		}
 		if len(batch) == 0 {

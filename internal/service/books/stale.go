@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"iter"
 	"math"
 	"slices"
 
@@ -18,12 +19,23 @@ import (
 
 // A metered is an adjustment that follows from readings, or a run of a coverage.
 type metered struct {
-	accepted, adjusted int64 // the positions; a coverage has no acceptance, and is as of the second
-	read               span  // of those readings
-	covers             span  // the part of that for which every period that overlaps it has this metered
+	accepted, adjusted int64              // the positions; a coverage has no acceptance, and is as of the second
+	read               span               // of those readings
+	covers             span               // the part of that for which every period that overlaps it has this metered
+	step               int64              // the seconds of each reading of a coverage
+	omitted            officeapi.Omission // by the run that saved it
+	hasReturns         bool               // some of those trades may count in this closing
 	isLowered, isStale bool
 	isPast             bool // it has no deal, or that has ended or has another by now, so it shows only that there are such readings
 }
+
+// overlooked reports whether a trade that came before it may count now, and did not then.
+func (m *metered) overlooked(position int64) bool {
+	return m.hasReturns && uint64(position) >= m.omitted.Bounds.First && uint64(position) <= m.omitted.Bounds.Last
+}
+
+// missed reports whether its run may not have known of a trade.
+func (m *metered) missed(position int64) bool { return position > m.adjusted || m.overlooked(position) }
 
 // A rival is a deal that has come or gone.
 type rival struct {
@@ -38,9 +50,9 @@ func (r rival) outdates(m *metered) bool {
 		return false
 	}
 	if r.ended == 0 {
-		return r.accepted > m.adjusted
+		return m.missed(r.accepted)
 	}
-	return m.isLowered && r.accepted < m.adjusted && r.ended > m.adjusted
+	return m.isLowered && r.accepted < m.adjusted && m.missed(r.ended)
 }
 
 // A sharing holds a period's metered deals against their rivals.
@@ -52,11 +64,16 @@ type sharing struct {
 	ended    []rival
 	listed   []office.StaleShare // the deals that need an adjustment, though no metered of theirs is stale
 	period   span
-	hasShare map[int64]bool // by the positions of the deals that have any metered
+	without  officeapi.Set               // of the closing
+	returned map[officeapi.Omission]bool // for each that any metered has, its hasReturns
+	hasShare map[int64]bool              // by the positions of the deals that have any metered
 }
 
 func newSharing(period span) *sharing {
-	return &sharing{ofSeller: make(map[string][]metered), reach: period, earliest: math.MaxInt64, period: period, hasShare: make(map[int64]bool)}
+	return &sharing{
+		ofSeller: make(map[string][]metered), reach: period, earliest: math.MaxInt64, period: period, hasShare: make(map[int64]bool),
+		returned: make(map[officeapi.Omission]bool),
+	}
 }
 
 // Stale gives each the deals of a period whose shares of a reading are out of date at its closing. The books must have reached through.
@@ -81,7 +98,11 @@ func (b *Books) shares(ctx context.Context, p office.Period, through uint64, ans
 		return nil, client.ErrMalformed.Errorf("stale shares are listed for all members together")
 	}
 	return b.tally(ctx, p, through, func(t *tally) error {
+		if doubted := b.doubts.get()[kindCoverage].UpTo(t.closed.asOf).Minus(t.closed.without); len(doubted) > 0 {
+			return errDoubted(doubted[0].First)
+		}
 		s := newSharing(t.period)
+		s.without = t.closed.without
 		if err := t.scanChanged(ctx, t.period, s.note); err != nil {
 			return err
 		}
@@ -112,13 +133,17 @@ func (s *sharing) note(sold *sale, changes []change, counts func(int64) bool) {
 			s.hasShare[stood.accepted] = true
 			s.add(sold.seller, metered{
 				accepted: stood.accepted, adjusted: c.position, read: span{read.Start, read.End}, covers: span{sold.start, sold.end},
-				isLowered: c.wh < sold.wh, isPast: !isInForce,
+				isLowered: c.wh < sold.wh, isPast: !isInForce, omitted: officeapi.MeteredOmission(string(c.reason)),
 			})
 		}
 	}
 }
 
 func (s *sharing) add(seller string, m metered) {
+	if _, isKnown := s.returned[m.omitted]; !isKnown {
+		s.returned[m.omitted] = !m.omitted.Holds(s.without)
+	}
+	m.hasReturns = s.returned[m.omitted]
 	s.ofSeller[seller] = append(s.ofSeller[seller], m)
 	s.reach = span{min(s.reach.from, m.read.from), max(s.reach.to, m.read.to)}
 	s.longest, s.earliest = max(s.longest, m.read.to-m.read.from), min(s.earliest, m.adjusted)
@@ -132,10 +157,35 @@ func (s *sharing) noteBeyond(sold *sale, changes []change, counts func(int64) bo
 	}
 }
 
-// noteEnded keeps a deal if it has ended.
+// noteEnded keeps a deal if it has ended. It does so once for each half of a void, since a run that missed either took the deal to stand.
 func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) bool) {
-	if stood := standingOf(sold, changes, counts); stood.accepted != 0 && stood.ended != 0 {
-		s.ended = append(s.ended, rival{sold.seller, span{sold.start, sold.end}, stood.accepted, stood.ended})
+	stood := standingOf(sold, changes, counts)
+	for _, c := range changes {
+		if stood.accepted != 0 && (c.position == stood.ended || c.position < stood.ended && c.kind == string(deal.KindVoid)) {
+			s.ended = append(s.ended, rival{sold.seller, span{sold.start, sold.end}, stood.accepted, c.position})
+		}
+	}
+}
+
+// overlapping yields those of a seller whose readings overlap a span.
+func (s *sharing) overlapping(seller string, w span) iter.Seq[*metered] {
+	return func(yield func(*metered) bool) {
+		own := s.ofSeller[seller]
+		first, _ := slices.BinarySearchFunc(own, w.from-s.longest, func(m metered, from int64) int { return cmp.Compare(m.read.from, from) })
+		for i := first; i < len(own) && own[i].read.from < w.to; i++ {
+			if own[i].read.overlaps(w) && !yield(&own[i]) {
+				return
+			}
+		}
+	}
+}
+
+// meetOverlooked marks the shares that a later run could not bring into line with its readings, since they or their deals were written off.
+func (s *sharing) meetOverlooked(seller string, later *metered) {
+	for m := range s.overlapping(seller, later.read) {
+		if !m.isPast && m != later && m.adjusted <= later.adjusted && (later.overlooked(m.accepted) || later.overlooked(m.adjusted)) {
+			m.isStale = true
+		}
 	}
 }
 
@@ -143,15 +193,10 @@ func (s *sharing) noteEnded(sold *sale, changes []change, counts func(int64) boo
 // of its own. Those that it outdates cannot stand in for it, since they may end, or be adjusted by readings for only a part of its delivery.
 // One of another period is listed only by a coverage, whose deals in this period have no metered that it could mark.
 func (s *sharing) meet(r rival) {
-	own, needed, isLate := s.ofSeller[r.seller], r.delivery, false
-	first, _ := slices.BinarySearchFunc(own, r.delivery.from-s.longest, func(m metered, from int64) int { return cmp.Compare(m.read.from, from) })
-	for i := first; i < len(own) && own[i].read.from < r.delivery.to; i++ {
-		m := &own[i]
-		if !m.read.overlaps(r.delivery) {
-			continue
-		}
+	needed, isLate := r.delivery, false
+	for m := range s.overlapping(r.seller, r.delivery) {
 		m.isStale = m.isStale || r.outdates(m)
-		if r.accepted > m.adjusted && (m.accepted == 0 || r.delivery.overlaps(s.period)) {
+		if m.missed(r.accepted) && (m.accepted == 0 || r.delivery.overlaps(s.period)) {
 			needed, isLate = span{min(needed.from, m.read.from), max(needed.to, m.read.to)}, true
 		}
 	}
@@ -170,13 +215,24 @@ func (t *tally) meetRivals(ctx context.Context, s *sharing) error {
 			return err
 		}
 	}
-	for _, own := range s.ofSeller {
+	for seller, own := range s.ofSeller {
 		slices.SortFunc(own, func(a, b metered) int { return cmp.Compare(a.read.from, b.read.from) })
+		for i := range own {
+			if own[i].hasReturns {
+				s.meetOverlooked(seller, &own[i])
+			}
+		}
 	}
 	for _, r := range s.ended {
 		s.meet(r)
 	}
-	then := closing{uint64(s.earliest), t.closed.without.UpTo(uint64(s.earliest))}
+	unseen := t.closed.without
+	for omitted, hasReturns := range s.returned {
+		if hasReturns {
+			unseen = unseen.With(omitted.Bounds)
+		}
+	}
+	then := closing{uint64(s.earliest), unseen.UpTo(uint64(s.earliest))}
 	since := &comparison{books: t.books, from: then, to: t.closed, period: s.reach}
 	since.clearOfSales, since.clearOfChanges = t.index.clearOf(s.reach)
 	return since.walk(ctx, nil, func(steps []step) error {
