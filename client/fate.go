@@ -52,7 +52,8 @@ func (m *Member) acceptedElsewhere(ctx context.Context, offer fate.Offer) (_ *Re
 	return receipt, ended, nil
 }
 
-// askOffices turns to the next office until one gives an answer that settles the matter.
+// askOffices turns to the next office until one gives an answer that settles the matter. An ending that
+// the ledger does not show, as a void to the other party, stands only if no other office knows better.
 func (m *Member) askOffices(ctx context.Context, offer fate.Offer) (receipt *Receipt, ended bool, err error) {
 	contacts, err := m.officeContacts()
 	if err != nil {
@@ -63,17 +64,34 @@ func (m *Member) askOffices(ctx context.Context, offer fate.Offer) (receipt *Rec
 		return nil, false, err
 	}
 	q := &offices.Question{Ledger: m.ledger.ID(), Through: tip.End() - 1, WaitMs: officeTime.Milliseconds(), Query: []digest.Hash{offer.Deal}}
+	saidEnded := false
 	for i, contact := range contacts {
 		var answer *offices.Answer
 		answer, err = m.askOffice(ctx, contact, q, len(contacts)-i)
 		if err == nil {
 			receipt, ended, err = m.follow(ctx, offer, answer)
 		}
-		if err == nil {
-			break
+		if err == nil && receipt == nil && answer.Losses == nil { // an office of 0.4.0 names no endings, so it denies none
+			ended = ended || saidEnded
 		}
+		if err == nil && (!ended || m.cancels(ctx, answer.Ended[offer.Deal].ID, offer.Deal)) {
+			return receipt, ended, nil
+		}
+		saidEnded = saidEnded || err == nil
 	}
-	return receipt, ended, err
+	if saidEnded {
+		return nil, true, nil
+	}
+	return nil, false, err
+}
+
+// cancels reports whether the ledger shows that a trade has cancelled a deal.
+func (m *Member) cancels(ctx context.Context, id ID, deal digest.Hash) bool {
+	if id == (ID{}) {
+		return false
+	}
+	receipt, saved, _, _ := m.acceptanceIn(ctx, id) // without it the other offices are asked
+	return receipt != nil && saved.Cancels && saved.Deal == deal
 }
 
 func (m *Member) officeContacts() (contacts []Office, err error) {
@@ -137,27 +155,35 @@ func (m *Member) follow(ctx context.Context, offer fate.Offer, answer *offices.A
 }
 
 func (m *Member) receiptIfAccepts(ctx context.Context, id ID, offer fate.Offer) (*Receipt, error) {
-	receipt, err := m.Lookup(ctx, id)
-	if err != nil {
+	receipt, saved, byMember, err := m.acceptanceIn(ctx, id)
+	if !byMember || saved != offer {
 		return nil, err
-	}
-	t, err := m.ReadReceipt(ctx, receipt)
-	if err != nil {
-		return nil, err
-	}
-	roster, err := m.RosterFor(ctx, t)
-	if err != nil {
-		return nil, err
-	}
-	parties, err := t.Parties(roster)
-	if err != nil {
-		return nil, err
-	}
-	saved, isAcceptance := fate.Parse(m.ledger.ID(), t.Body)
-	byMember := parties.Refusal == "" && m.keysOf(t.Author) != nil
-	if !byMember || !isAcceptance || saved.Offer != offer || !saved.Counts(t.Time, t.To.Sign) {
-		return nil, nil
 	}
 	receipt.Repeated = true
 	return receipt, nil
+}
+
+// acceptanceIn returns the offer that a trade has accepted in time, with the trade's receipt, or else nothing.
+func (m *Member) acceptanceIn(ctx context.Context, id ID) (_ *Receipt, _ fate.Offer, byMember bool, _ error) {
+	receipt, err := m.Lookup(ctx, id)
+	if err != nil {
+		return nil, fate.Offer{}, false, err
+	}
+	t, err := m.ReadReceipt(ctx, receipt)
+	if err != nil {
+		return nil, fate.Offer{}, false, err
+	}
+	roster, err := m.RosterFor(ctx, t)
+	if err != nil {
+		return nil, fate.Offer{}, false, err
+	}
+	parties, err := t.Parties(roster)
+	if err != nil {
+		return nil, fate.Offer{}, false, err
+	}
+	saved, isAcceptance := fate.Parse(m.ledger.ID(), t.Body)
+	if parties.Refusal != "" || !isAcceptance || !saved.Counts(t.Time, t.To.Sign) {
+		return nil, fate.Offer{}, false, nil
+	}
+	return receipt, saved.Offer, m.keysOf(t.Author) != nil, nil
 }

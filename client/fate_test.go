@@ -225,6 +225,30 @@ func (g *grid) cancelledElsewhere(life time.Duration) *deal.Offer {
 	return offer
 }
 
+func TestOneOfficesWordOnAnEndingGivesWayToTheLedgerAndToAnother(t *testing.T) {
+	t.Parallel()
+	g := newMarket(t)
+	honest, cancelled := g.realOffice(), g.cancelledElsewhere(time.Hour)
+	open := g.offerToAnn(time.Now().Add(2 * time.Hour))
+	liar := client.Office(g.fakeOffice(`{"end":{"losses":[],"endings":[{"deal":"` + open.Deal.String() + `","position":1}]}}`))
+	denier, dead := client.Office(g.fakeOffice(`{"end":{"losses":[]}}`)), client.Office(g.fakeOffice(""))
+	older := client.Office(g.fakeOffice(`{"end":{}}`))
+	for i, c := range []struct {
+		offer         *deal.Offer
+		first, second client.Office
+		want          error
+	}{{cancelled, honest, denier, deal.ErrBadOffer}, {open, liar, dead, deal.ErrBadOffer}, {open, liar, older, deal.ErrBadOffer}, {open, liar, honest, nil}} {
+		m, _ := g.start(g.install(1))
+		m.NoteCancellation(c.offer.Deal)
+		c.second.Priority = 1
+		o, err := m.WithOffices(c.first, c.second).Outbox(t.TempDir())
+		g.must(err)
+		if _, err := g.definitely(o, c.offer, client.NewKey()); !errors.Is(err, c.want) {
+			t.Errorf("acceptance %d gives %v", i, err)
+		}
+	}
+}
+
 func TestACopyThatHasHeardOfACancellationDoesNotAcceptItsOffer(t *testing.T) {
 	t.Parallel()
 	g, ctx := newMarket(t), within(t, ample)
