@@ -232,7 +232,7 @@ func (c *ClosedBooks) checkEnd(p office.Period, corrects bool) error {
 	}
 	if r := c.record; r != nil && named == 0 && (r.Cut || r.Last > c.Position()) {
 		return code.Unconfirmed.Errorf("--to ended these books at position %d, before the history did, so this answer may be short; salvage them again without it, or give %s %[1]d", c.Position(), flag)
-	} else if r == nil && named == 0 && c.ofOffice {
+	} else if named == 0 && c.ofOffice {
 		return code.Unconfirmed.Errorf("this is an office's database, and the ledger may have gone on after its position %d, so this answer may be short; "+
 			"use the books of `sealed salvage --books`, or give %s %[1]d", c.Position(), flag)
 	}

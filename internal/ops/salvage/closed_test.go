@@ -114,6 +114,11 @@ func TestARunThatStopsEarlyKnowsHowTheHistoryEnds(t *testing.T) {
 	ok(t, salvage.CheckLastRoster(w.roster(), &end))
 	w.ask(path, question{"a new closing", plainly, code.Unconfirmed}, question{"a closing at the books' end", closedAt(1, ""), ""})
 
+	whole, _ := w.post(salvage.Plan{To: 2})
+	w.ask(whole, question{"a new closing of whole books", plainly, ""})
+	w.alter(whole, `CREATE TABLE followed (unused INTEGER)`)
+	w.ask(whole, question{"a new closing once an office has run on them", plainly, code.Unconfirmed})
+
 	w.ChangeRoster()
 	_, end = w.post(salvage.Plan{To: 2})
 	if err := salvage.CheckLastRoster(w.roster(), &end); !errors.Is(err, code.StaleRoster) {
