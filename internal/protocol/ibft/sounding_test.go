@@ -80,3 +80,46 @@ func TestMuteLiarsGainNoWaitByASounding(t *testing.T) {
 		t.Errorf("they have grown a wait: %v", got)
 	}
 }
+
+// The pings were sent while all packets were lost, and arrived when that ended.
+func TestASoundingThatTimedAnOutageIsCheckedAtOnce(t *testing.T) {
+	for check, want := range map[Time]Time{ms: LeastWait, 200 * ms: 800 * ms, SoundFor: 4 * second} {
+		b := newBench(3)
+		if len(all[Sound](b.give(Sounded{second}))) != 1 {
+			t.Fatal("the result is not checked")
+		}
+		if again := len(all[Sound](b.give(Sounded{check}))); again != 0 || b.Progress().Wait != want {
+			t.Errorf("after a check of %v, the wait is %v, and %d more soundings begin", check, b.Progress().Wait, again)
+		}
+	}
+}
+
+// The network was slow for both soundings, and has recovered since. The proposer is mute.
+func TestALateProposalPutsALongRoundTripInDoubt(t *testing.T) {
+	b := newBench(3)
+	b.give(Sounded{second})
+	b.give(Sounded{second})
+	var began []Time
+	for b.time < 5*second {
+		if len(all[Sound](b.give(nil))) > 0 {
+			began = append(began, b.time)
+			b.give(Sounded{ms})
+			break
+		}
+	}
+	if len(began) == 0 || began[0] < SoundFor || began[0] > SoundFor+10*ms || b.outcome != TimedOut {
+		t.Errorf("soundings began at %v, and the turn's outcome is %v", began, b.outcome)
+	}
+}
+
+// A liar can propose a block and let it fail, so that no proposal is late.
+func TestATimeoutPutsALongRoundTripInDoubt(t *testing.T) {
+	b := newBench(3)
+	b.give(Sounded{second})
+	b.give(Sounded{second})
+	b.proposal, b.time = &Proposal{}, b.start+4*second
+	b.now, b.actions = b.time, nil
+	if b.wish(); b.outcome != TimedOut || len(all[Sound](b.actions)) != 1 {
+		t.Errorf("the turn's outcome is %v, and it led to %v", b.outcome, b.actions)
+	}
+}
