@@ -30,6 +30,7 @@ type covers struct {
 	searching *slots
 	running   singleflight.Group // by batch
 	relayed   sync.Map           // by batch, the spares that its gateway sent and then those that were fetched, until they are on disk
+	stranded  sync.Map           // holds the batches whose searches may get no further without other dealers' spares
 
 	// searched holds the batches of this epoch whose searches have succeeded, whether or not the spares could be kept.
 	searched sync.Map
@@ -92,6 +93,7 @@ func (t *term) secureCover(ctx context.Context, id batch.ID, d *batch.Delivery) 
 		spares := d.Cover.Spares
 		defer dl.arrived.Raise() // for those who ask for more than came
 		defer dl.covers.relayed.Delete(id)
+		defer dl.covers.stranded.Delete(id)
 		dl.offerSpares(id, spares)
 		searches := dl.covers.needsSearch(id, d)
 		if searches {
@@ -134,6 +136,7 @@ func (t *term) gatherSpares(ctx context.Context, id batch.ID, d *batch.Delivery)
 			spares = append(spares, column)
 		}
 	}
-	fetched, err := t.searchOrGather(dl.covers.newSearch(d, held, t.neighbours()), id, &d.Manifest)
-	return append(spares, fetched...), err
+	search := dl.covers.newSearch(d, held, t.neighbours())
+	spares = append(spares, t.askGatherer(search, id, &d.Manifest)...)
+	return t.runSearch(search, id, &d.Manifest, spares, true)
 }

@@ -32,7 +32,8 @@
 //
 // A dealer asks with the method spare, which names a batch and a seat and is answered only to sitting dealers. If
 // all relays of some column fail, it turns to the signers. It asks a gatherer with the method gathered. If too few
-// signers are within reach, it asks those that are in the same way, one after another and for 4 s each.
+// signers are within reach, it asks those that are in the same way, one after another and for 4 s each. Meanwhile
+// it answers that method at once, with what it has.
 //
 //   - It makes no request twice, so a batch costs it at most one column from each signer and one from each relay,
 //     beside what is gathered. It keeps what it got, even if the gateway gives up, and a repeated delivery fetches none of that again. Once

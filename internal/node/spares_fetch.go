@@ -32,8 +32,9 @@ func (c *covers) noteLag(gateway sign.PublicKey, came time.Time) {
 	})
 }
 
-// runSearch makes the requests of a search, and returns the columns that they brought.
-func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (fetched []batch.Column, err error) {
+// runSearch makes the requests of a search, and adds the columns that they bring to those that it began with. Other dealers
+// are fetching the spares of a live batch too, so if the signers within reach prove too few, it asks them for what they have.
+func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest, spares []batch.Column, live bool) ([]batch.Column, error) {
 	type answer struct {
 		batch.Request
 		column *batch.Column
@@ -43,32 +44,50 @@ func (t *term) runSearch(search *batch.Search, id batch.ID, m *batch.Manifest) (
 	ctx, cancel := context.WithTimeout(t.ctx, searchTimeout)
 	defer cancel()
 	answers := make(chan answer, 2*quorum.MaxSeats) // a seat is asked at most once as a signer, and once as a relay
+	gathered := make(chan spareList, 1)
 	for !search.Done() {
 		var requests []batch.Request
 		var wake time.Time
-		t.dealer.covers.with(func(now time.Time) { requests, wake = search.Next(now) })
+		var resort int
+		var stranded, resorts bool
+		linked := t.reaches()
+		t.dealer.covers.with(func(now time.Time) {
+			requests, wake = search.Next(now)
+			if stranded = live && search.Stranded(linked, now); stranded {
+				resort, resorts = search.LastResort(linked, now)
+			}
+		})
 		if search.Exhausted() {
-			return fetched, errNoSpares
+			return spares, errNoSpares
 		}
 		for _, r := range requests {
 			calls.Go(func() { answers <- answer{r, t.fetchSpare(ctx, id, m, r)} })
 		}
+		if stranded {
+			t.dealer.offerStranded(id, spares)
+		}
+		if resorts {
+			request := wantedBy(search, id)
+			calls.Go(func() { gathered <- t.gatherFrom(ctx, resort, lastResortWait, request, m) })
+		}
 		select {
+		case g := <-gathered:
+			spares = append(spares, t.takeGathered(search, id, g)...)
 		case a := <-answers:
 			if a.column == nil {
 				t.dealer.covers.with(func(now time.Time) { search.Failed(a.Request, now) })
 				continue
 			}
-			if !slices.ContainsFunc(fetched, func(c batch.Column) bool { return c.Seat == a.Column }) { // both relays may answer
-				fetched = append(fetched, *a.column)
+			if !slices.ContainsFunc(spares, func(c batch.Column) bool { return c.Seat == a.Column }) { // both relays may answer
+				spares = append(spares, *a.column)
 			}
 			t.dealer.covers.with(func(now time.Time) { search.Got(a.Request, now) })
 		case <-time.After(time.Until(wake)):
 		case <-ctx.Done():
-			return fetched, errNoSpares
+			return spares, errNoSpares
 		}
 	}
-	return fetched, nil
+	return spares, nil
 }
 
 // fetchSpare returns the checked column that a request brings, or nil.

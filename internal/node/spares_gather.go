@@ -22,53 +22,51 @@ const (
 	columnFraming = 16
 )
 
-// searchOrGather is runSearch for a live batch, whose spares other dealers are fetching too. It first asks a gatherer,
-// if the batch has any. If the signers within reach prove too few, it asks them for what they have fetched.
-func (t *term) searchOrGather(search *batch.Search, id batch.ID, m *batch.Manifest) (fetched []batch.Column, err error) {
+// A spareList is the checked columns that one dealer has sent at once.
+type spareList struct {
+	from    int
+	columns []batch.Column
+}
+
+// askGatherer returns the spares that a gatherer gives for a search, if the batch has any gatherers.
+func (t *term) askGatherer(search *batch.Search, id batch.ID, m *batch.Manifest) []batch.Column {
 	var gatherer int
 	var patience time.Duration
 	var named bool
 	t.dealer.covers.with(func(now time.Time) { gatherer, patience, named = search.Gatherer(now) })
-	if named {
-		fetched = t.gatherFrom(gatherer, patience, search, id, m)
+	if !named {
+		return nil
 	}
-	single, err := t.runSearch(search, id, m)
-	fetched = append(fetched, single...)
-	if !search.Exhausted() {
-		return fetched, err
-	}
-	linked, began := t.reaches(), time.Now()
-	var resorts []int
-	t.dealer.covers.with(func(time.Time) { resorts = search.LastResorts(linked) })
-	for _, seat := range resorts {
-		fetched = append(fetched, t.gatherFrom(seat, lastResortWait, search, id, m)...)
-		if search.Done() {
-			return fetched, nil
-		}
-		if time.Since(began) > searchTimeout {
-			break
-		}
-	}
-	return fetched, err
+	return t.takeGathered(search, id, t.gatherFrom(t.ctx, gatherer, patience, wantedBy(search, id), m))
 }
 
-// gatherFrom asks one dealer for all that a search lacks, and returns the checked columns that came.
-func (t *term) gatherFrom(seat int, patience time.Duration, search *batch.Search, id batch.ID, m *batch.Manifest) []batch.Column {
-	request, source := remote.GatheredRequest{Batch: id}, t.dealers[seat]
-	request.Seats, request.Count = search.Wanted()
-	ctx, cancel := context.WithTimeout(peer.WithMaxReply(t.ctx, request.Count*(m.ColumnSize()+columnFraming)), patience)
+func wantedBy(search *batch.Search, id batch.ID) *remote.GatheredRequest {
+	seats, count := search.Wanted()
+	return &remote.GatheredRequest{Batch: id, Seats: seats, Count: count}
+}
+
+// gatherFrom asks one dealer for many columns.
+func (t *term) gatherFrom(ctx context.Context, seat int, patience time.Duration, request *remote.GatheredRequest, m *batch.Manifest) spareList {
+	source := t.dealers[seat]
+	ctx, cancel := context.WithTimeout(peer.WithMaxReply(ctx, request.Count*(m.ColumnSize()+columnFraming)), patience)
 	defer cancel()
-	columns, err := source.Gathered(ctx, request)
-	columns, seats := chooseColumns(columns, &request)
+	columns, err := source.Gathered(ctx, *request)
+	columns, _ = chooseColumns(columns, request)
 	outcome := "gathered"
 	if err != nil {
 		outcome = "not_gathered"
 	} else if err := m.CheckColumns(t.scope.Ledger, columns); err != nil {
 		t.dealer.sources.blame(source.Addr.Key, "spare", err)
-		columns, seats, outcome = nil, 0, "wrong"
+		columns, outcome = nil, "wrong"
 	}
 	t.dealer.metrics.spareRequests.WithLabelValues(outcome).Inc()
-	t.dealer.covers.with(func(now time.Time) { search.Gathered(seat, seats, now) })
+	return spareList{seat, columns}
+}
+
+// takeGathered tells a search of an answer, and returns those of its columns that it still lacked.
+func (t *term) takeGathered(search *batch.Search, id batch.ID, g spareList) []batch.Column {
+	columns, seats := chooseColumns(g.columns, wantedBy(search, id))
+	t.dealer.covers.with(func(now time.Time) { search.Gathered(g.from, seats, now) })
 	return columns
 }
 
@@ -91,8 +89,16 @@ func (dl *dealer) offerSpares(id batch.ID, spares []batch.Column) {
 	}
 }
 
-// serveGathered gives another dealer this dealer's spares of a batch, once it has fetched them. Its own column
-// makes up for the caller's, which may be among them.
+// offerStranded lets other dealers have what a search has so far, without waiting for more. It may be waiting for them.
+func (dl *dealer) offerStranded(id batch.ID, spares []batch.Column) {
+	dl.covers.relayed.Store(id, spares)
+	if _, was := dl.covers.stranded.LoadOrStore(id, true); !was {
+		dl.arrived.Raise()
+	}
+}
+
+// serveGathered gives another dealer this dealer's spares of a batch, once it has fetched all that it can by itself.
+// Its own column makes up for the caller's, which may be among them.
 func (dl *dealer) serveGathered(ctx context.Context, from peer.Caller, r *remote.GatheredRequest) ([]byte, error) {
 	v := dl.now()
 	if _, sits := v.Committee.SeatOf(from.Key); !sits {
@@ -101,12 +107,13 @@ func (dl *dealer) serveGathered(ctx context.Context, from peer.Caller, r *remote
 	var columns []batch.Column
 	inHand := false
 	await(ctx, &dl.arrived, relayWait, func() bool {
+		_, stranded := dl.covers.stranded.Load(r.Batch)
 		relayed, _ := dl.covers.relayed.Load(r.Batch)
 		offered, _ := relayed.([]batch.Column)
 		columns, _ = chooseColumns(offered, r)
 		inHand = len(columns) > 0 && len(columns)+1 >= r.Count
 		_, searched := dl.covers.searched.Load(r.Batch)
-		return inHand || searched || dl.spares.Has(r.Batch)
+		return inHand || stranded || searched || dl.spares.Has(r.Batch)
 	})
 	release, err := dl.server.lookBack(ctx, from)
 	if err != nil {

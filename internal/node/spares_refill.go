@@ -202,7 +202,7 @@ func (t *term) refillSparesOf(id batch.ID, round uint64, present, holders quorum
 			d.Cover.Signed = append(d.Cover.Signed, batch.Stored{Seat: seat})
 		}
 	}
-	spares, err := t.runSearch(dl.covers.newSearch(d, 0, t.neighbours()), id, m)
+	spares, err := t.runSearch(dl.covers.newSearch(d, 0, t.neighbours()), id, m, nil, false)
 	if err != nil { // a part is not kept, since the next pass would take it for the whole
 		return err
 	}

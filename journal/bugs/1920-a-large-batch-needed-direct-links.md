@@ -14,4 +14,6 @@ The tester had suggested that the gateway deliver again with f spares. That woul
 **Cost.** Such a dealer waits for one more hop, and for up to 4 s at each neighbour that has nothing. Its neighbour must run this build, must have been delivered the batch, and must itself reach enough signers.
 A dealer that has lost its disk still fetches its old spares only by direct links.
 
+Bugs [1991](1991-dealers-with-few-links-waited-for-each-other.md) and [1992](1992-a-hanging-request-barred-the-last-resort.md) were gaps in this fix.
+
 **Test.** `TestALargeTradeIsSavedThoughADealerHasOneLink`.

@@ -75,3 +75,43 @@ func TestALargeTradeIsSavedThoughADealerHasOneLink(t *testing.T) {
 		}
 	})
 }
+
+// In each case f dealers are faulty, and every two honest ones have a link or an honest third in common.
+func TestLargeTradesArePromptThoughManyDealersHaveFewLinks(t *testing.T) {
+	t.Parallel()
+	for name, sc := range map[string]struct {
+		seats, live int
+		dripper     bool // the last live one
+		linked      func(a, b int) bool
+	}{
+		"in a ring":        {seats: 16, live: 11, linked: func(a, b int) bool { return slices.Contains([]int{1, 3, 8, 10}, b-a) }},
+		"by a bridge":      {seats: 16, live: 11, linked: func(a, b int) bool { return a >= 3 || b < 3 || b == 10 }},
+		"beside a dripper": {seats: 13, live: 10, dripper: true, linked: func(a, b int) bool { return a >= 2 || b >= 8 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, Options{Seats: sc.seats}, func(t *testing.T, c *Cluster) {
+				r, nodes := newHandoverRig(t, c), c.Nodes()
+				for _, p := range nodes[sc.live:] {
+					p.Crash()
+				}
+				if sc.dripper {
+					nodes[sc.live-1].Wear("dripper")
+				}
+				at := func(ip netip.Addr) int { return slices.IndexFunc(nodes, func(p *Process) bool { return p.IP == ip }) }
+				c.Network.Cut(func(from, to netip.Addr) bool {
+					a, b := min(at(from), at(to)), max(at(from), at(to))
+					return a >= 0 && a != b && !sc.linked(a, b)
+				})
+				must(t, r.save(30*time.Second))
+				time.Sleep(10 * time.Second) // for the lost links to be noticed
+				for range 3 {
+					began := time.Now()
+					_, err := r.member.WithTimeout(10*time.Second).Submit(t.Context(), r.member.Address(), make([]byte, 40_000))
+					must(t, err)
+					t.Log(time.Since(began))
+				}
+			})
+		})
+	}
+}

@@ -5,6 +5,7 @@ package batch
 // the others have them all from a gatherer in one call. See journal/gatherers.md.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ func chooseGatherers(n quorum.Size, signed []Stored, among quorum.Seats, sites [
 	unsigned := slices.Collect((n.All() &^ signers(signed)).Each())
 	for _, site := range append(slices.Clip(sites), n.All()) {
 		group := site & rest
+		if group.Len() < groupSize/2 { // too few for a gatherer of their own, so they count with the rest
+			continue
+		}
 		rest &^= group
 		wanted := min(len(relays)+(group.Len()+groupSize/2)/groupSize, len(unsigned))
 		for _, s := range signed {
@@ -85,13 +89,53 @@ func (s *Search) Gatherer(now time.Time) (seat int, patience time.Duration, ok b
 	return 0, 0, false
 }
 
-// LastResorts returns whom to ask for all the spares at once, one after another, when the search is exhausted. A dealer
-// may have a link to only one other, which has links to enough. Those that have failed lately come last.
-func (s *Search) LastResorts(linked quorum.Seats) []int {
-	seats := slices.Collect((linked & s.signed).Each())
-	passedOver := &s.sources.gatherers.passedOver
-	slices.SortStableFunc(seats, func(a, b int) int { return passedOver[a].Compare(passedOver[b]) })
+// resorts is how far a search has come in asking signers for what they have fetched.
+type resorts struct {
+	tried   quorum.Seats
+	waiting bool
+	asked   time.Time // the last
+}
+
+// Stranded reports, after Next, that nobody is left to ask singly, and that the requests which are still open are overdue
+// and may all be to liars. Slowness alone strands no search: 2f signers that have answered or may yet include f honest ones.
+func (s *Search) Stranded(linked quorum.Seats, now time.Time) bool {
+	if _, timely := s.awaited(now); s.Done() || len(s.signers) > 0 || timely != 0 {
+		return false
+	}
+	return (s.held | s.hanging()&linked).Len() < 2*s.size.Faulty()
+}
+
+// hanging returns the signers that have yet to answer for their own columns.
+func (s *Search) hanging() (seats quorum.Seats) {
+	for _, r := range s.open {
+		if !r.relayed() {
+			seats.Add(r.From)
+		}
+	}
 	return seats
+}
+
+// LastResort returns whom a stranded search asks next for what that dealer has fetched. A dealer may have links to only a few
+// others, which between them reach all. One is asked at a time, and the caller reports the call with Gathered.
+// If the open requests could still end the search, the call is a hedge.
+func (s *Search) LastResort(linked quorum.Seats, now time.Time) (seat int, ok bool) {
+	r, linked := &s.resorts, linked&s.signed
+	if linked&^r.tried == 0 && len(s.open) > 0 && now.Sub(r.asked) >= maxPatience {
+		r.tried = 0 // they may have more by now, and a liar can keep the search from ending
+	}
+	left := linked &^ r.tried
+	if r.waiting || left == 0 {
+		return 0, false
+	}
+	awaited, _ := s.awaited(now)
+	if _, count := s.Wanted(); (s.held|awaited).Len() >= s.size.Faulty() && !s.sources.hedges.AllowN(now, count*s.cost) {
+		return 0, false
+	}
+	passedOver := &s.sources.gatherers.passedOver
+	seat = slices.MinFunc(slices.Collect(cmp.Or(left&^s.hanging(), left).Each()), func(a, b int) int { return passedOver[a].Compare(passedOver[b]) })
+	r.tried.Add(seat)
+	r.waiting, r.asked = true, now
+	return seat, true
 }
 
 // Wanted returns the seats whose columns would be of use, and how many of them are enough.
@@ -104,7 +148,9 @@ func (s *Search) Wanted() (seats quorum.Seats, count int) {
 // Gathered takes the seats of the checked columns that a dealer has sent at once, which may be none.
 func (s *Search) Gathered(from int, columns quorum.Seats, now time.Time) {
 	g := &s.sources.gatherers
-	if s.held |= columns; s.Done() {
+	helped := s.resorts.waiting && columns != 0 && now.Sub(s.resorts.asked) < 2*s.patience // a last resort may have only a part
+	s.resorts.waiting = false
+	if s.held |= columns; s.Done() || helped {
 		g.failures[from], g.passedOver[from] = 0, time.Time{}
 		return
 	}

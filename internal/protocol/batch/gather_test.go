@@ -84,3 +84,41 @@ func TestADealerThatLagsDoesNotHedge(t *testing.T) {
 		t.Errorf("%d requests for 21 columns", requests)
 	}
 }
+
+func TestSitesTooSmallForAGathererCountWithTheRest(t *testing.T) {
+	w, b := peakBatch(t)
+	live, sites := w.Scope.Size.All()>>21<<21, []quorum.Seats{7 << 21}
+	for seat := 24; seat < 64; seat += 2 {
+		sites = append(sites, 3<<seat)
+	}
+	if gatherers := batch.ChooseRelays(w.Scope.Size, w.signed(b, live), live, sites...); len(gatherers) < 7 {
+		t.Errorf("43 dealers share %d gatherers", len(gatherers))
+	}
+}
+
+// No request is ever answered, but for those that fail.
+func TestSlownessSendsLastResortsOnlyFromTheBudget(t *testing.T) {
+	const span, budget, burst = time.Minute, 512 << 10, 2 * batch.MaxBytes
+	w, b := peakBatch(t)
+	live := w.Scope.Size.All() >> 21 << 21
+	d := w.decode(w.covered(b, 63, live))
+	for failing := range 2 {
+		s, columns, resorts := batch.NewSources().Search(d, 0, w.Now), 0, 0
+		for now := w.Now; now.Sub(w.Now) < span; now = now.Add(10 * time.Millisecond) {
+			requests, _ := s.Next(now)
+			if columns += len(requests); now.Equal(w.Now) && failing > 0 {
+				s.Failed(requests[0], now)
+			}
+			if !s.Stranded(live, now) {
+				continue
+			}
+			if seat, ok := s.LastResort(live, now); ok {
+				columns, resorts = columns+21, resorts+1
+				s.Gathered(seat, 0, now)
+			}
+		}
+		if hedged := (columns - 21 - failing) * b.Manifest.ColumnSize(); (resorts > 0) != (failing > 0) || float64(hedged) > burst+budget*span.Seconds() {
+			t.Errorf("with %d signers failing, there were %d last resorts, and %d bytes of hedges", failing, resorts, hedged)
+		}
+	}
+}

@@ -94,6 +94,7 @@ type Search struct {
 	seat      int
 	signed    quorum.Seats
 	gatherers []int // the best first
+	resorts   resorts
 }
 
 type openRequest struct {
@@ -137,7 +138,7 @@ func (s *Sources) Search(d *Delivery, held quorum.Seats, now time.Time) *Search 
 func (s *Search) Done() bool { return suffice(s.size, s.held, s.unsigned) }
 
 // Exhausted reports, after Next, that there is nobody left to ask or to wait for.
-func (s *Search) Exhausted() bool { return !s.Done() && len(s.open) == 0 }
+func (s *Search) Exhausted() bool { return !s.Done() && len(s.open) == 0 && !s.resorts.waiting }
 
 // Next returns the requests to make now, and when to call it again if no answer comes. The search must not be done.
 func (s *Search) Next(now time.Time) (requests []Request, wake time.Time) {
