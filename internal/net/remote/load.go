@@ -11,6 +11,7 @@ import (
 var Load = peer.Method{ID: 188, Name: "load", Lane: peer.Prompt, MaxRequest: small, MaxReply: small}
 
 // A LoadReply says for how much of the last second or so the processors of a node's machine were busy.
+// Work of a low priority counts only up to 75%.
 type LoadReply struct{ Percent int }
 
 func (r *LoadReply) Code(c *wire.Codec) {
