@@ -244,11 +244,11 @@ func (b *Books) resume(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := v.doubtCoverages(); err != nil {
-			return err
-		}
 		open, err := v.doubts()
 		if err != nil {
+			return err
+		}
+		if err := v.doubtCoverages(open); err != nil {
 			return err
 		}
 		b.doubts.set(open)

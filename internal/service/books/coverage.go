@@ -91,6 +91,7 @@ func union(own []metered, omitted officeapi.Omission) (joined []metered) {
 }
 
 // kindCoverage is that of the doubts about trades which may hold one. They can change which shares are stale, and nothing that is owed.
+// They are not stored, since 0.4.1 would refuse every statement for them.
 const kindCoverage energy.Kind = "coverage"
 
 // toItself selects the trades that may hold a coverage. The database keeps their index up whichever release writes to it.
@@ -98,7 +99,7 @@ const toItself = `kind = 'other' AND author = '` + deal.Office + `' AND counterp
 
 // doubtCoverages doubts those that have no row of changes. Releases up to 0.4.1 have the same tables, and pass over
 // a coverage. An office may go back to one of them at any time, so this is done at each opening, and is no migration.
-func (v *view) doubtCoverages() error {
+func (v *view) doubtCoverages(open doubts) error {
 	var isIndexed bool
 	if err := v.query(v.dialect.hasIndex, []any{"trades_to_itself"}, []any{&isIndexed}, func() {}); err != nil {
 		return err
@@ -112,16 +113,11 @@ func (v *view) doubtCoverages() error {
 	var unread []int64
 	query := `SELECT position FROM trades` + v.dialect.by("trades_to_itself") + ` WHERE ` + toItself + `
 		AND position <= $1 AND NOT EXISTS (SELECT 1 FROM changes WHERE changes.position = trades.position)`
-	if err := v.query(query, []any{v.head.position}, []any{&position}, func() { unread = append(unread, position) }); err != nil || len(unread) == 0 {
+	if err := v.query(query, []any{v.head.position}, []any{&position}, func() { unread = append(unread, position) }); err != nil {
 		return err
 	}
-	open, err := v.doubts()
-	if err != nil {
-		return err
+	if len(unread) > 0 {
+		open[kindCoverage] = setOf(unread)
 	}
-	e := newEdit(v)
-	if err := e.storeDoubt(kindCoverage, open[kindCoverage], setOf(unread)); err != nil {
-		return err
-	}
-	return e.storeSums()
+	return nil
 }

@@ -179,3 +179,20 @@ func TestACoverageThatAnEarlierReleasePassedOverIsReadAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUpgradeKeepsATradeOfSettlementToItselfThatIsWrittenOffSince(t *testing.T) {
+	t.Parallel()
+	m, file, june := markettest.New(t, names...), markettest.Databases["SQLite"](t), days(time.June, 1, 1, 0)
+	trades := markettest.Number(1, m.Trade(deal.Office, deal.Office, []byte{0}), m.Deal(markettest.Terms("ann", "bob", 10)))
+	b := open(t, file, m, trades...)
+	must(t, errors.Join(b.ForgetCoverages(), b.Close()))
+	upgraded := open(t, file, m)
+	if stored, err := upgraded.Count("doubts"); stored != 0 || err != nil {
+		t.Errorf("an earlier release would find %d doubts: %v", stored, err)
+	}
+	must(t, upgraded.Reread(t.Context(), source{m.Roster, writeOff(trades, func(uint64) bool { return true })}, m.Roster, officeapi.Through(2)))
+	_, summary := statement(t, upgraded, june)
+	if _, err := staleIn(t, upgraded, june); err != nil || summary.Lacks != office.None {
+		t.Errorf("the office lacks %s: %v", summary.Lacks, err)
+	}
+}

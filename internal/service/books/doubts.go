@@ -73,7 +73,7 @@ func (b *Books) checkLists(through uint64) error {
 	return nil
 }
 
-// openDoubts is the table doubts, as of the last commit.
+// openDoubts is the table doubts, as of the last commit, and those of kindCoverage.
 type openDoubts struct {
 	hasLedger bool // the books are a running office's; it is set before they answer
 
@@ -155,6 +155,9 @@ func (b *Books) settle(ctx context.Context, positions officeapi.Set) error {
 		left := make(doubts)
 		for kind, doubted := range open {
 			left[kind] = doubted.Minus(positions)
+			if kind == kindCoverage {
+				continue
+			}
 			if err := e.storeDoubt(kind, doubted, left[kind]); err != nil {
 				return err
 			}

@@ -176,7 +176,7 @@ func (b *Books) correct(ctx context.Context, source Source, t *client.Trade) err
 		return nil
 	case !t.WrittenOff:
 		return b.repost(ctx, []*client.Trade{t}, []deal.Verdict{verdict}, roster)
-	case kind == energy.KindOther: // it may have been an adjustment, so the books lack it, though inboxes still list it
+	case b.doubts.get()[energy.KindOther].Has(t.Position) && kind == energy.KindOther: // it may have been an adjustment, so the books lack it, though inboxes still list it
 		lacked := stored[0]
 		lacked.kind = string(energy.KindWrittenOff)
 		return b.rewrite(ctx, func(e *edit) error { return e.replace(&stored[0], &lacked) })
