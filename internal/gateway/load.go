@@ -36,7 +36,8 @@ func (e *epoch) watchLoad() {
 }
 
 // quorumLoad returns the percent that the machines of the least busy quorum do not exceed.
-// Liars can move that only among the honest dealers' answers.
+// Liars can move that only among the honest dealers' answers, but as far as the busiest. So it is over
+// UnknownLoad only as far as over half of the dealers are.
 func (e *epoch) quorumLoad() int {
 	ctx, cancel := context.WithTimeout(e.ctx, loadEvery)
 	defer cancel()
@@ -51,5 +52,5 @@ func (e *epoch) quorumLoad() int {
 	}
 	asking.Wait()
 	slices.Sort(loads)
-	return loads[e.scope.Size.Quorum()-1]
+	return min(loads[e.scope.Size.Quorum()-1], max(loads[(len(loads)-1)/2], pipeline.UnknownLoad))
 }

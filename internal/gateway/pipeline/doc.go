@@ -35,6 +35,7 @@
 //
 // Any gateway also asks while one of its batches has waited a second for a block. At 90% the beat doubles without waiting for
 // blocks, if a beat has under 128 trades. A crowd with such small batches then keeps to 400 ms while the load is over 75%.
+// A load of over 75% counts only if over half of the dealers have it, since liars and one busy machine are in every quorum.
 //
 // A dealer has work for a block once it has a certificate, but no sooner than three quarters of a beat after the
 // last proposal. For up to half a beat after that certificate it also waits for batches that it was delivered and

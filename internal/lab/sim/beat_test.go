@@ -70,6 +70,8 @@ func TestTwentyGatewaysBeatAsTheDealersHaveRoom(t *testing.T) {
 		c.Nodes()[1].Load.Store(80)
 		expect(3*time.Second, 2*batch.ShortestBeat, "once no quorum has")
 		c.Nodes()[1].Load.Store(95)
-		expect(3*time.Second, batch.LongestBeat, "once every quorum has a dealer that is full")
+		expect(3*time.Second, 2*batch.ShortestBeat, "while those that are full may be the liars and one more")
+		c.Nodes()[2].Load.Store(95)
+		expect(3*time.Second, batch.LongestBeat, "once most dealers are full")
 	})
 }
