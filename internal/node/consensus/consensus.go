@@ -38,8 +38,8 @@ type Config struct {
 	// Ping, if set, makes a round trip to a seat by the way that votes take, and reports whether it came back before ctx ended.
 	Ping func(ctx context.Context, seat int) bool
 
-	// VotesToAll and WishAhead are as in [ibft.Config].
-	VotesToAll, WishAhead bool
+	// VotesToAll is as in [ibft.Config].
+	VotesToAll bool
 
 	Interval time.Duration // the least time from a turn that makes a block to the next turn
 	Memory   *Memory       // may be nil
@@ -123,7 +123,7 @@ func Start(cfg Config) (*Engine, error) {
 	}
 	e.machine = ibft.New(ibft.Config{
 		Seats: cfg.Chain.Size(), Seat: cfg.Seat, Epoch: cfg.Chain.Epoch, First: cfg.First, Seed: cfg.Seed, Interval: cfg.Interval,
-		VotesToAll: cfg.VotesToAll, WishAhead: cfg.WishAhead, Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
+		VotesToAll: cfg.VotesToAll, Env: env{cfg.App, cfg.Network}, Signer: ibft.Keys{Chain: cfg.Chain, Key: cfg.Key},
 		Random: random.New(), Needs: cfg.Memory.recall(cfg.Chain.Epoch), Serial: uint64(time.Now().UnixNano()),
 	}, tip, record)
 	e.progress.Store(new(e.machine.Progress()))

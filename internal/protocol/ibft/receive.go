@@ -23,8 +23,6 @@ func (m *Machine) receive(from int, msg *Message) {
 	case msg.Height > m.h && isVote && vote.Own.Kind != Report:
 		// Every seat may send these, so a dealer that is a little behind would ask them all for the seal.
 		m.keepEarly(from, msg)
-	case m.mayBeForetold(msg):
-		m.keepEarly(from, msg)
 	case msg.Height > m.h:
 		m.keepEarly(from, msg)
 		m.follow(from, msg.Height)

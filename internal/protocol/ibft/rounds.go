@@ -74,7 +74,6 @@ type schedule struct {
 
 	spokeAt  Time
 	lastTold int
-	foretold foretold
 }
 
 // bystanders returns the seats that have signed none of the last seals. They are slow, or do not vote.
@@ -267,7 +266,6 @@ func (m *Machine) enter(r int) {
 	if r <= m.r {
 		return
 	}
-	m.passWhileIdle()
 	if m.outcome == undecided {
 		m.outcome = TimedOut // for the others, who were less patient
 	}
@@ -275,7 +273,7 @@ func (m *Machine) enter(r int) {
 		m.endAttempt(m.outcome)
 	}
 	m.checked = m.lastChecked()
-	m.round, m.fetch, m.fresh[Report], m.active = round{r: r}, fetch{}, true, m.active || !m.cfg.WishAhead
+	m.round, m.fetch, m.fresh[Report], m.active = round{r: r}, fetch{}, true, true
 }
 
 // endHeight notes that the height has a seal, from this round or from another.
@@ -338,11 +336,9 @@ func (m *Machine) announce() {
 		return
 	}
 	m.due(s.spokeAt + repeatEvery)
-	// Any other wish has told all that a block is wanted.
-	unannounced := m.told.Wish == 0 || m.cfg.WishAhead && !m.told.Active
-	if unannounced && m.proposal == nil && !m.nudged && m.due(m.start+nudgeAfter) {
+	if m.told.Wish == 0 && m.proposal == nil && !m.nudged && m.due(m.start+nudgeAfter) {
 		m.nudged = true
-		m.send(only(m.proposer(m.r))|only(m.proposer(max(m.r, m.told.Wish))), m.status())
+		m.send(only(m.proposer(m.r)), m.status())
 	}
 }
 

@@ -149,9 +149,6 @@ func (p *node) forge() {
 		payload = p.padded(p.quorumOf(Commit, place{at.height, prepares.Round}, b.ID(), 0))
 	case 8:
 		payload = &Status{Round: at.round + pick(2), Wish: at.round + pick(3), Active: true, Stage: Stage(pick(4) * pick(2))}
-		if p.wishesAhead() && pick(2) == 0 {
-			payload, at.height = &Status{Wish: 1 + pick(3)}, at.height+uint64(pick(2))
-		}
 	case 9:
 		payload = &Vote{Votes{Report, at.round, seal.BlockID{}, only(from), []Signed{{Mark: prepares.mark()}}}, p.padded(prepares)}
 	case 10:

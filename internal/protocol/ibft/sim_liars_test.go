@@ -52,7 +52,6 @@ type plot struct {
 	quorums  [kinds]*Votes
 	shown    [kinds]quorum.Seats // who has had the proposal, the prepares and the seal; and, at Report, the liars' wishes
 	voted    bool                // for an honest proposer
-	feigned  quorum.Seats        // who has had the liars' wishes for the next height
 	lookedAt Time
 	isLast   bool
 }
@@ -164,9 +163,6 @@ func (p *node) target(t *plot) {
 	distance := len(t.queue) - slices.Index(t.queue, p.seat) // 1 for the dealer whose turn is furthest off
 	needed := distance <= p.n.Quorum()-p.liars.Len()         // with the liars, these dealers are a quorum
 	own := p.liars.Has(t.proposer)
-	if p.Ahead == feigned {
-		p.feignForesight(t)
-	}
 	if own && t.trick != burn && t.proposal == nil {
 		t.proposal = p.justify(t.place, p.m.turn(t.round))
 	}
