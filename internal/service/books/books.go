@@ -146,7 +146,8 @@ type Books struct {
 	members      recentMembers
 	doubts       openDoubts
 	ages         *ages
-	totalsGone   chan struct{} // has a token once the totals have been dropped
+	keeper       atomic.Pointer[keeper] // of their proofs, once an office runs
+	totalsGone   chan struct{}          // has a token once the totals have been dropped
 
 	// beforeCommit is given trades, and a roster that covers them, before the tables have them. It is set before they are followed.
 	beforeCommit func([]*client.Trade, *client.Roster)

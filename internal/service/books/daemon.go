@@ -58,7 +58,7 @@ func RunOffice(ctx context.Context, path string, o daemon.Options) error {
 		if err != nil {
 			return err
 		}
-		return b.probe(ctx)
+		return cmp.Or(b.probe(ctx), b.keeper.Load().checkRoom())
 	}
 	waits := func() []stall.Wait {
 		switch b := opened.Load(); {

@@ -49,6 +49,7 @@ type keeper struct {
 	log        *slog.Logger
 	crowdedMs  atomic.Int64  // earlier proofs have expired early, for want of room
 	crowdedOut atomic.Uint64 // the position that set crowdedMs
+	starved    atomic.Bool   // the last proofs found no room
 	storing    sync.Mutex    // held from a look at the room until it is used or made
 	woken      chan struct{}
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 
+	"tidewater.example/sealed/internal/base/code"
 	"tidewater.example/sealed/internal/service/books/proofs"
 )
 
@@ -15,6 +16,8 @@ const (
 	maxReserve = 4 << 30
 	// lastReserve bounds what even the latest proofs leave free. It holds SQLite's log twice.
 	lastReserve = 512 << 20
+	// storedTogether is how many bytes are written after one look at the room.
+	storedTogether = 1 << 20
 )
 
 var errNoRoom = errors.New("the disk is nearly full, and no older proof is left to give way")
@@ -28,13 +31,21 @@ func (k *keeper) lacks(bytes, reserve uint64) bool {
 // crowded reports whether the disk is nearly full.
 func (k *keeper) crowded() bool { return k.lacks(0, maxReserve) }
 
+// checkRoom fails if the last proofs found no room, and there is still none. It looks anew, since no more trades may come.
+func (k *keeper) checkRoom() error {
+	if k != nil && k.starved.Load() && k.lacks(storedTogether, lastReserve) {
+		return code.Unavailable.Errorf("the disk of the proofs is nearly full, so watchers hear of no trade; keep 512 MiB or 5%% of it free")
+	}
+	return nil
+}
+
 // store is the only way by which proofs reach the files. They must be in order. It leaves out those that expire to make room.
 func (k *keeper) store(ctx context.Context, items []proofs.Item) error {
 	k.storing.Lock()
 	defer k.storing.Unlock()
 	for len(items) > 0 {
 		count, bytes := 0, uint64(0)
-		for ; count < len(items) && bytes < 1<<20; count++ { // in parts, since all of them may never fit
+		for ; count < len(items) && bytes < storedTogether; count++ { // in parts, since all of them may never fit
 			if p := items[count].Proof; p != nil {
 				bytes += uint64(len(p.Trade))
 			}
@@ -45,8 +56,10 @@ func (k *keeper) store(ctx context.Context, items []proofs.Item) error {
 			items = items[1:]
 		case k.lacks(bytes, lastReserve):
 			err = k.makeRoom(ctx, items[0].Position)
+			k.starved.Store(errors.Is(err, errNoRoom))
 		default:
 			err, items = k.files.Put(items[:count]), items[count:]
+			k.starved.Store(false)
 		}
 		if err != nil {
 			return err

@@ -43,6 +43,13 @@ func TestProofsLeaveTheLastOfADiskToTheBooks(t *testing.T) {
 	} else if !errors.Is(err, proofs.ErrMissing) {
 		t.Error(err)
 	}
+	if k.checkRoom() == nil {
+		t.Error("the office is ready, though it can store no proof")
+	}
+	k.disk = tightDisk{total: 1 << 30}
+	if err := k.checkRoom(); err != nil {
+		t.Errorf("once there is room: %v", err)
+	}
 }
 
 // A tightDisk has so many bytes, of which a folder's files take their pages that are no holes.

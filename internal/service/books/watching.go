@@ -31,6 +31,7 @@ func (s *server) startWatching(ctx context.Context, tasks *errgroup.Group, m *cl
 		books: s.books, files: files, disk: disk.OS, dir: w.Proofs, keep: w.Keep, tips: s.tips, source: m, log: s.log,
 		woken: make(chan struct{}, 1), doubted: make(map[proofs.Segment]time.Time), retryFrom: make(map[proofs.Segment]time.Time),
 	}
+	s.books.keeper.Store(k)
 	f := &feed{
 		member: s.member, books: s.books, tips: s.tips, keeper: k, past: s.past, log: s.log,
 		paging: semaphore.NewWeighted(s.books.pagers()),
