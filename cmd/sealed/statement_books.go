@@ -16,6 +16,7 @@ type biller interface {
 	Statement(context.Context, office.Period, func(*office.Line) error) (*office.Summary, error)
 	Items(context.Context, office.Period, func(*office.Share) error) (*office.Summary, error)
 	Review(context.Context, office.Period, func(*office.Correction) error) (*office.Summary, error)
+	StaleShares(context.Context, office.Period) ([]office.StaleShare, error)
 }
 
 // billerFlags are officeFlags, or else the books of a ledger that has ended.
@@ -68,6 +69,14 @@ func (c closedBooks) Review(ctx context.Context, p office.Period, each func(*off
 		inZone(p, &k.DeliveryStart, &k.DeliveryEnd)
 		return each(k)
 	})
+}
+
+func (c closedBooks) StaleShares(ctx context.Context, p office.Period) (stale []office.StaleShare, _ error) {
+	_, err := c.books.Stale(ctx, p, c.books.Position(), func(s *office.StaleShare) error {
+		stale = append(stale, *s)
+		return nil
+	})
+	return stale, err
 }
 
 // A question is a method of the books.

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"iter"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/sealed/client"
+	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/ops/salvage"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
@@ -63,5 +66,25 @@ func TestSalvagedBooksThatLackATradeGiveNoStatementUntilItIsAccountedFor(t *test
 	check(t, err)
 	if len(lines) != 2 || lines[0].SoldWh.String() != "500" || lines[0].Start.Location() != zone {
 		t.Errorf("the statement is %+v", lines)
+	}
+}
+
+func TestSalvagedBooksNameNoNewClosingWithStaleShares(t *testing.T) {
+	m, terms := markettest.New(t, "ann", "bob"), markettest.Terms("ann", "bob", 500)
+	run := officeapi.Run{Seller: "ann", Read: officeapi.Delivery{Start: terms.Start.Unix(), End: terms.End.Unix()}, Step: 1}
+	trades := markettest.Number(1, m.Trade(deal.Office, deal.Office, officeapi.Coverage{Runs: []officeapi.Run{run}}.Encode()), m.Deal(terms))
+	path := filepath.Join(t.TempDir(), "old.db")
+	made, err := books.Open(t.Context(), path, m.Roster.Ledger)
+	check(t, err)
+	check(t, errors.Join(made.Follow(t.Context(), endedLedger{trades, m.Roster}), made.Close()))
+	b, err := salvage.OpenBooks(t.Context(), path, m.Roster.Ledger)
+	check(t, err)
+	defer b.Close()
+	closeMonth := (&statementCommand{Day: terms.Start.Format(time.DateOnly)}).unlessStale(func(ctx context.Context, b biller, p office.Period) (*office.Summary, error) {
+		return b.Statement(ctx, p, func(*office.Line) error { return nil })
+	})
+	_, err = closeMonth(t.Context(), closedBooks{b}, office.Days(terms.Start, 0, 1, time.UTC))
+	if !errors.Is(err, client.ErrMalformed) || !strings.Contains(err.Error(), "readings of ann") || !strings.Contains(err.Error(), "--as-of 2 --without none") {
+		t.Errorf("the closing ends with %v", err)
 	}
 }

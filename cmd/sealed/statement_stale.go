@@ -18,11 +18,10 @@ import (
 type printer = func(context.Context, biller, office.Period) (*office.Summary, error)
 
 // unlessStale makes an answer fail if it would name a new closing at which some shares of a reading are out of date. A closing that
-// the caller names always repeats. One member's answer closes nothing, and the books of a ledger that has ended can be adjusted no more.
+// the caller names always repeats. One member's answer closes nothing.
 func (c *statementCommand) unlessStale(print printer) printer {
 	return func(ctx context.Context, b biller, p office.Period) (*office.Summary, error) {
-		o, isLive := b.(*office.Client)
-		if !isLive || c.Member != "" || !c.Corrections && c.AsOf != nil {
+		if c.Member != "" || !c.Corrections && c.AsOf != nil {
 			return print(ctx, b, p)
 		}
 		noted := &monthNoter{biller: b, months: make(map[int64]office.Period)}
@@ -42,26 +41,33 @@ func (c *statementCommand) unlessStale(print printer) printer {
 		var stale []office.StaleShare
 		for i := 0; err == nil && i < len(periods); i++ {
 			var found []office.StaleShare
-			found, err = o.StaleShares(ctx, office.Period{From: periods[i].From, To: periods[i].To, AsOf: asOf, Without: without})
+			found, err = b.StaleShares(ctx, office.Period{From: periods[i].From, To: periods[i].To, AsOf: asOf, Without: without})
 			stale = append(stale, slices.DeleteFunc(found, func(s office.StaleShare) bool { return s.Begun })...)
+		}
+		cure := "run `sealed deal adjust` again with the readings of "
+		if _, hasEnded := b.(closedBooks); hasEnded {
+			cure = "these books can be adjusted no more, so settle by other means what follows from the readings of "
+			if errors.Is(err, client.ErrUnconfirmed) { // and nobody can read that trade for them
+				err = client.ErrUnconfirmed.Errorf("an earlier release made these books, and may have passed over some readings; salvage them again, or give %s", asItIs)
+			}
 		}
 		switch {
 		case errors.Is(err, errors.ErrUnsupported):
 			fmt.Fprintln(os.Stderr, "The office is of an earlier release, and cannot tell whether deals have changed since they were adjusted. Upgrade it before you close a month.")
 		case c.Through != nil && len(stale) > 0: // the closing is made, so the next corrections will have the new amounts
-			fmt.Fprintf(os.Stderr, "At this closing, %s.\n", describeStale(stale, p.To.Location()))
+			fmt.Fprintf(os.Stderr, "At this closing, %s.\n", describeStale(stale, cure, p.To.Location()))
 		case c.Through != nil:
 		case err != nil:
 			return s, err
 		case len(stale) > 0:
-			return s, client.ErrMalformed.Errorf("%s. To bill the amounts as they are, give %s", describeStale(stale, p.To.Location()), asItIs)
+			return s, client.ErrMalformed.Errorf("%s. To bill the amounts as they are, give %s", describeStale(stale, cure, p.To.Location()), asItIs)
 		}
 		return s, nil
 	}
 }
 
 // describeStale names each seller, with the span of the readings that are needed.
-func describeStale(stale []office.StaleShare, zone *time.Location) string {
+func describeStale(stale []office.StaleShare, cure string, zone *time.Location) string {
 	needed := make(map[string]office.StaleShare)
 	for _, s := range stale {
 		if earlier, has := needed[s.Seller]; has {
@@ -74,7 +80,7 @@ func describeStale(stale []office.StaleShare, zone *time.Location) string {
 	for _, name := range slices.Sorted(maps.Keys(needed)) {
 		sellers = append(sellers, fmt.Sprintf("%s from %s to %s", name, needed[name].From.In(zone).Format(time.RFC3339), needed[name].To.In(zone).Format(time.RFC3339)))
 	}
-	return "a later deal, cancellation or void has made some shares of a reading stale; run `sealed deal adjust` again with the readings of " + strings.Join(sellers, ", of ")
+	return "a later deal, cancellation or void has made some shares of a reading stale; " + cure + strings.Join(sellers, ", of ")
 }
 
 // A monthNoter notes the months that corrections touch. An adjustment counts too, since it may be all that shows of a deal that came and went.
