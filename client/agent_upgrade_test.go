@@ -140,6 +140,20 @@ func TestTheWithdrawalOfAnOrderUnderATimeToComeWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatWaitsForItsKeysTimeIsRefusedToNoProgram(t *testing.T) {
+	t.Parallel()
+	g, ctx := newGrid(t), within(t, ample)
+	_, o := g.start(g.install(1))
+	r := request("at:2900-01-01T00:00:00Z/x")
+	g.must(o.Import(ctx, r, time.Now(), nil))
+	_, _, repeated := o.SubmitRequest(ctx, r)
+	_, withdrawn := o.Withdraw(ctx, r.Reference)
+	held, _, err := o.Find(ctx, r.Reference)
+	if client.CodeOf(repeated) != client.ErrUnavailable || client.CodeOf(withdrawn) != client.ErrUnavailable || !held.Withdrawal || held.Failure != nil {
+		t.Errorf("the repeat gives %v and the withdrawal %v, which leave %+v (%v)", repeated, withdrawn, held, err)
+	}
+}
+
 func TestNoOldReferenceIsRefusedForItsTextBeforeTheMembersUpgrade(t *testing.T) {
 	t.Parallel()
 	g, ctx := newEarlierGrid(t), within(t, ample)

@@ -162,7 +162,7 @@ func (o *Outbox) send(ctx context.Context, e *entry) (_ *Receipt, repeated bool,
 		a.repeated = a.repeated || a.receipt != nil && assignedElsewhere // that call is told that it was the first
 	}
 	if e.Imported && errors.Is(a.err, code.TooEarly) {
-		a.err = code.Unavailable.Errorf("the order waits for the time that its key names (%v)", a.err)
+		a.err = code.Unavailable.Errorf("the order, or its withdrawal, waits in the outbox until %v before the time in its key", KeyLead)
 	}
 	if a.receipt == nil {
 		a.err = m.unlessOwnKey(before, a.err)

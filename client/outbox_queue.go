@@ -73,12 +73,8 @@ func (o *Outbox) Add(ctx context.Context, r Request) (Queued, error) {
 		key = imported.Key
 		r.Reference = key
 	}
-	if o.checkKey(key) != nil {
-		if held, _, _ := o.Find(ctx, key); !held.Early || held.Failure != nil { // any failure leaves the refusal
-			if err := o.admitKey(ctx, key); err != nil {
-				return Queued{}, err
-			}
-		}
+	if _, err := o.admitKey(ctx, key); err != nil {
+		return Queued{}, err
 	}
 	switch {
 	case len(r.Body) > MaxBody:
