@@ -97,8 +97,9 @@ It costs a quorum of wishes, a sync and a quorum of reports, each at the pace of
 So the turn costs about 87 ms, for two batches in five. **That is not most of the 666 ms.** With none dead and a beat of 100 ms, the whole way from the certificate to the receipt took 225 ms here. It took 358 beside the dead, and 452 once the beat was 400 ms as well.
 Most is thus the wait for the slowest dealer at every step, and the long beat.
 
-[`ahead.go`](../internal/protocol/ibft/ahead.go) sends the wish with the last block's commit, and lets the round change while the height is idle. It sends no more messages, and leaves the voting rules and their models as they are.
+[A prototype](prototypes/wishes-ahead.patch) sends the wish with the last block's commit, and lets the round change while the height is idle. It sends no more messages, and leaves the voting rules and their models as they are.
 All the simulator's scenarios pass with it at every dealer and at half of them (`-ahead everyone`, `-ahead half`), and 1,000 seeds of chaos had no fork or halt. It changes when rounds end, so it was written with a switch, to stay off until somebody else had attacked it.
+On [the small grid](the-small-grid.md#the-second-cluster) it then gained nothing beside 21 dead dealers, so it was taken out.
 
 Leaving a round at once, with no wishes, would save the same trip. But f liars and one honest dealer with a broken link could then end an honest turn. Sending the report ahead too would save the other, but a dealer would sign above what it has stored.
 
