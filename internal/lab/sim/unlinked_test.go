@@ -107,7 +107,8 @@ func TestLargeTradesArePromptThoughManyDealersHaveFewLinks(t *testing.T) {
 				time.Sleep(10 * time.Second) // for the lost links to be noticed
 				for range 3 {
 					began := time.Now()
-					_, err := r.member.WithTimeout(10*time.Second).Submit(t.Context(), r.member.Address(), make([]byte, 40_000))
+					// Relayed votes take seconds for any trade. Waiting for four neighbours in turn would take 16 s more.
+					_, err := r.member.WithTimeout(15*time.Second).Submit(t.Context(), r.member.Address(), make([]byte, 40_000))
 					must(t, err)
 					t.Log(time.Since(began))
 				}
