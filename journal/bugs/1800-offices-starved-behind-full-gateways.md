@@ -12,7 +12,7 @@ An entry that was shed then waited behind later ones, and a stream yields in ord
 The grid recorded no read's time, so this is an inference from its counters. A simulation of such gateways then showed both causes.
 
 **Fix.** An entry that is shed after 2.5 s goes back to the head of the stream's queue, and the number in flight halves. A gateway that has lost to a hedge is passed over for 10 s, unless it is also slow.
-[The journal](../hearing-a-block.md#behind-full-gateways) has the figures. The grid's run has not been repeated for this alone.
+[The journal](../hearing-a-block.md#behind-full-gateways) has the figures. **When the grid's run was repeated, the offices were as late as before,** with a median of 88 s. So the order of reads was not that run's main cause, which stays among [the open finds](../open-finds.md).
 
 **Cost.** None while reads are prompt. Reads still yield to trades, so an office falls behind for as long as the dealers have no room for both.
 
