@@ -478,6 +478,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1768](1768-a-paused-process-locks-the-outbox.md) | A paused process keeps all new orders out of its outbox | open |
 | [1771](1771-a-listing-puts-a-new-trade-behind-the-backlog.md) | Listing the outbox can send a new trade to the back of the queue | open |
 | [1778](1778-waiting-offers-kept-trades-out.md) | In an outage, waiting offers kept trades out of the outbox | fixed |
+| [1971](1971-an-upgraded-office-never-learns-a-coverage.md) | An upgraded office never learns a coverage | fixed |
+| [1981](1981-an-old-order-was-refused-for-its-key-before-the-upgrade.md) | An old order was refused for its key before the member's upgrade | fixed |
 
 ## The agent and deals
 
@@ -661,6 +663,21 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1940](1940-a-listing-stayed-with-the-office-that-lacks-a-trade.md) | A listing stayed with the office that lacked a trade | fixed |
 | [1941](1941-an-old-request-failed-as-too-early.md) | A request that an earlier agent had queued failed as too early | fixed |
 | [1942](1942-an-offices-database-passed-for-a-whole-history.md) | An office's database passed for a whole history | fixed |
+| [1970](1970-a-recovered-deal-passes-for-metered.md) | A recovered deal passes for metered | fixed |
+| [1972](1972-longer-readings-leave-no-coverage.md) | Longer readings leave no coverage | fixed |
+| [1973](1973-an-office-on-salvaged-books-passes-for-whole.md) | An office on salvaged books passes for whole | fixed |
+| [1974](1974-salvaged-books-close-with-stale-shares.md) | Salvaged books close with stale shares | fixed |
+| [1975](1975-an-office-that-stores-no-proof-is-ready.md) | An office that stores no proof is ready | fixed |
+| [1980](1980-a-listing-turned-to-an-office-that-hides-its-losses.md) | A listing turned to an office that hides its losses | fixed |
+| [1982](1982-a-hung-office-held-a-listing-that-had-its-answer.md) | A hung office held a listing that had its answer | fixed |
+| [1983](1983-one-hung-office-let-a-cancelled-offer-pass.md) | One hung office let a cancelled offer pass | fixed |
+| [1984](1984-a-refused-withdrawal-dropped-an-early-order.md) | A refused withdrawal dropped an early order | fixed |
+| [1985](1985-one-lying-office-refused-every-offer.md) | One lying office had every offer refused | fixed |
+| [1990](1990-an-outage-was-timed-as-a-round-trip.md) | An outage of one second gave faulty proposers turns of six | fixed |
+| [1991](1991-dealers-with-few-links-waited-for-each-other.md) | Dealers that all had few links waited for each other's spares | fixed |
+| [1992](1992-a-hanging-request-barred-the-last-resort.md) | One liar kept a dealer with few links from asking its neighbours | fixed |
+| [1993](1993-small-sites-shared-one-gatherer.md) | Dealers at small sites could all share one gatherer | fixed |
+| [1994](1994-background-work-doubled-the-beat.md) | Background work on the dealers' machines doubled the beat | fixed |
 
 ## Settlement and the office
 
