@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/office"
 )
@@ -50,4 +51,15 @@ func TestARunThatLowersNothingLeavesATrace(t *testing.T) {
 			t.Errorf("if the office knows %s, the run saves %v", name, got)
 		}
 	}
+}
+
+func TestARunFailsIfItLeavesADealStale(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 1977, `the run succeeds`, func(t *testing.T) {
+		readings := Readings{"elm": {{Start: minute(0), End: minute(60), Wh: 100}}}
+		findings := Plan(readings, []Sale{{Position: 1, Seller: "elm", Start: minute(0), End: minute(120), SignedWh: 10, BilledWh: 10, IsStale: true}})
+		if s, err := sortOut(findings, readings, nil); err == nil && len(s.due)+len(s.unsettled) == 0 {
+			t.Error("the run succeeds, and the deal is still stale")
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/sealed/client"
 	"tidewater.example/sealed/deal"
+	"tidewater.example/sealed/internal/base/testkit/knownbug"
 	"tidewater.example/sealed/internal/net/officeapi"
 	"tidewater.example/sealed/internal/service/books"
 	"tidewater.example/sealed/internal/service/books/markettest"
@@ -195,4 +196,19 @@ func TestAnUpgradeKeepsATradeOfSettlementToItselfThatIsWrittenOffSince(t *testin
 	if _, err := staleIn(t, upgraded, june); err != nil || summary.Lacks != office.None {
 		t.Errorf("the office lacks %s: %v", summary.Lacks, err)
 	}
+}
+
+func TestADealIsStaleIfOnlyItsLateRivalHasBeenGivenAShare(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, 1976, `the stale deals are \[\]: <nil>`, func(t *testing.T) {
+		m, late := markettest.New(t, names...), markettest.Terms("ann", "cho", 10)
+		long := markettest.Terms("ann", "bob", 20)
+		long.End = long.End.Add(long.End.Sub(long.Start))
+		share, err := deal.AdjustBody(&late, deal.Adjustment{Revision: 1, AmountWh: 5}, officeapi.MeteredReason(officeapi.Delivery{}, officeapi.Delivery{}, 5, 10))
+		must(t, err)
+		trades := markettest.Number(1, m.Deal(long), m.Trade(deal.Office, deal.Office, hourOf(long, 1, nil)), m.Deal(late), m.Trade(deal.Office, "ann", share), m.Trade(deal.Office, "cho", share))
+		if stale, err := staleIn(t, open(t, markettest.Databases["SQLite"](t), m, trades...), days(time.June, 1, 1, 0)); !slices.Contains(stale, 1) {
+			t.Errorf("the stale deals are %v: %v", stale, err)
+		}
+	})
 }
