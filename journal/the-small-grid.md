@@ -88,3 +88,8 @@ The slowest seconds are those after the closing, when 11,000 deals were refused 
 4. **After a halt, one office on eight cores barely follows 17,000 deals a second.** On a quiet host most of its delay lies between listing and reading, while a fifth to a half of its machine is idle. That was not traced.
    When the host took an eighth of the machine, every function took about half as long again, and the queue stood before the one writer.
    We guessed that the writer waits behind the goroutines that open trades. A trace of 3 s on the quiet host showed it waiting for no lock, and did not bear that out.
+
+## Overloads after these changes
+
+Several of the changes send more, each from a budget, so all of `make test-collapse` was played on 758a09f3, on one machine that others were using. Ten scenes of thirteen passed, as with 0.4.0, and the same three missed: `fivefold` with 64%, `twice-no-roster` with 73%, and `cpu` with 52%.
+`fivefold` had never been so low, so it was played again on a quiet machine, twice with each build and all at once. It kept 80 and 83%, and 1d8d69dc kept 84 and 87%. In all four the worst 10 s were the first of the overload. So the new build may be a few points worse there.
