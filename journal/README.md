@@ -105,6 +105,7 @@ patch names a commit to which it applies: check that commit out, and run `git ap
 | [whole-deals-in-the-lab](whole-deals-in-the-lab.md) | Measuring whole deals across several sites, and not only bare trades at one. |
 | [whole-deals-with-a-push](whole-deals-with-a-push.md) | What whole deals gained when polls gave way to a push, at one site and at four, and what binds next. |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind the release's figures on one machine: whole deals, an aged index and overloads. |
+| [figures-of-0.4.2](figures-of-0.4.2.md) | Older builds and this release's in turn on one machine: every run, what gained, and what got worse. |
 | [whole-deals-on-the-grid](whole-deals-on-the-grid.md) | Where the time of 20,000 whole deals a second goes at full size, beside the limits, and what binds. |
 | [the-beat-and-the-block](the-beat-and-the-block.md) | A beat that follows the dealers' room, rounds on a network that turns slow, and what a dead proposer costs. |
 | [the-grid-with-room](the-grid-with-room.md) | The round's final figures at full size, on machines that are under half full in calm. |
