@@ -668,6 +668,8 @@ A new bug appears under a last heading, "Not yet sorted". Move its row to any pl
 | [1973](1973-an-office-on-salvaged-books-passes-for-whole.md) | An office on salvaged books passes for whole | fixed |
 | [1974](1974-salvaged-books-close-with-stale-shares.md) | Salvaged books close with stale shares | fixed |
 | [1975](1975-an-office-that-stores-no-proof-is-ready.md) | An office that stores no proof is ready | fixed |
+| [1976](1976-a-partial-file-clears-a-stale-month.md) | A partial file clears a stale month | open |
+| [1977](1977-a-long-late-deal-blocks-its-month.md) | A long late deal blocks its month | open |
 | [1980](1980-a-listing-turned-to-an-office-that-hides-its-losses.md) | A listing turned to an office that hides its losses | fixed |
 | [1982](1982-a-hung-office-held-a-listing-that-had-its-answer.md) | A hung office held a listing that had its answer | fixed |
 | [1983](1983-one-hung-office-let-a-cancelled-offer-pass.md) | One hung office let a cancelled offer pass | fixed |
