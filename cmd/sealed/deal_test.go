@@ -3,14 +3,14 @@ package main
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"tidewater.example/sealed/internal/base/testkit/bubble"
 	"tidewater.example/sealed/internal/rosters/offices"
 )
 
 func TestAHungOfficeLeavesTheNextItsTimeAndTheAcceptanceMostOfIts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for hung, want := range map[int]time.Duration{0: 0, 1: time.Second, 3: 3 * time.Second, 18: 9 * time.Second} {
 			began, answers := time.Now(), 0
 			contacts := append(make([]offices.Contact, hung), offices.Contact{Address: "well:1"}, offices.Contact{Address: "well:2"})
